@@ -6,8 +6,9 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
+use homestate_sim::fleet::os;
 use homestate_sim::fleet::random::derive_rng;
 use rand::Rng;
 
@@ -40,11 +41,12 @@ pub fn split_rate(total_rate: f64, client_count: usize) -> Vec<f64> {
     weights.iter().map(|weight| total_rate * weight / total_weight).collect()
 }
 
+/// Returns the latencies in milliseconds, the elapsed seconds, and the clients' CPU seconds.
 async fn run_clients<C: Client>(
     environment: &Environment,
     clients: &mut Vec<C>,
     duration: Duration,
-) -> Result<(Vec<f64>, f64)> {
+) -> Result<(Vec<f64>, f64, f64)> {
     let client_count = clients.len();
     let rates = environment.arguments.gate_rate.map(|rate| split_rate(rate, client_count));
     let draw_read_sets = |index| {
@@ -54,7 +56,8 @@ async fn run_clients<C: Client>(
             .collect::<Vec<_>>()
     };
     let read_sets: Vec<_> = (0..clients.len()).map(draw_read_sets).collect();
-    let start = Instant::now();
+    let read_cpu_s = || os::read_cpu_time_s(std::process::id()).context("cannot read the clients' CPU time");
+    let (start_cpu_s, start) = (read_cpu_s()?, Instant::now());
     let tasks =
         std::mem::take(clients).into_iter().zip(read_sets).enumerate().map(|(index, (mut client, read_sets))| {
             let rate = rates.as_ref().map(|rates| rates[index]);
@@ -83,7 +86,7 @@ async fn run_clients<C: Client>(
         clients.push(client);
         all_latencies_ms.extend(latencies_ms);
     }
-    Ok((all_latencies_ms, start.elapsed().as_secs_f64()))
+    Ok((all_latencies_ms, start.elapsed().as_secs_f64(), read_cpu_s()? - start_cpu_s))
 }
 
 pub async fn measure_commits(
@@ -95,7 +98,7 @@ pub async fn measure_commits(
     let start_cpu_s = servers.read_settled_cpu_s().await?;
     let duration = Duration::from_secs_f64(environment.arguments.gate_duration_s);
     eprintln!("measuring the gate for {duration:?}");
-    let (latencies_ms, elapsed_s) = run_clients(environment, clients, duration).await?;
+    let (latencies_ms, elapsed_s, client_cpu_s) = run_clients(environment, clients, duration).await?;
     let cpu_s = servers.read_settled_cpu_s().await? - start_cpu_s;
     ensure!(!latencies_ms.is_empty(), "no action committed within --gate-duration-s");
     let commit_count = latencies_ms.len() as f64;
@@ -103,6 +106,7 @@ pub async fn measure_commits(
         ("gate_commits_per_server_cpu_s", commit_count / cpu_s),
         ("gate_commits_per_s", commit_count / elapsed_s),
         ("gate_server_cores_used", cpu_s / elapsed_s),
+        ("gate_client_cpu_ms_per_commit", client_cpu_s * 1e3 / commit_count),
         ("gate_p50_ms", compute_percentile(&latencies_ms, 50.0)),
         ("gate_p99_ms", compute_percentile(&latencies_ms, 99.0)),
     ])

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use homestate_core::{
-    Position, Principal, Result,
+    DeviceId, Position, Principal, Result,
     batch::Batch,
     contract,
     knowledge::VersionVector,
@@ -15,7 +15,7 @@ use homestate_core::{
 };
 
 use super::{
-    Household, SessionId, archive::ArchiveWait, download::Download, markers::CopiedVersions, probe::Probe,
+    Authority, Household, SessionId, archive::ArchiveWait, download::Download, markers::CopiedVersions, probe::Probe,
     recovery::Upload,
 };
 
@@ -73,6 +73,28 @@ pub(super) struct Session {
     pub copied_versions: CopiedVersions,
     /// The content hashes of the actions that the device repeats after it has received a newer policy.
     pub policy_refreshes: std::collections::BTreeSet<contract::ContentHash>,
+}
+
+/// No caller waits for a round of these: the write is saved on its device, and no action depends on it as on a system write.
+fn is_user_upload(message: &Message) -> bool {
+    matches!(message, Message::Writes(writes) if !writes.batch.keys.has_system_key())
+}
+
+impl Authority {
+    /// Reports whether the next round may wait some milliseconds, because it has only user writes and reconnects.
+    pub fn is_input_deferrable(&self) -> bool {
+        let mut sessions = self.sessions.values().filter(|session| !session.inbox.is_empty()).peekable();
+        sessions.peek().is_some()
+            && sessions.all(|session| {
+                session.phase != Phase::Synchronized && session.principal.device != DeviceId::CLOUD
+                    || session.inbox.iter().all(is_user_upload)
+            })
+    }
+
+    /// Reports whether a message other than user writes waits for the next round.
+    pub fn has_urgent_input(&self) -> bool {
+        !self.sessions.values().flat_map(|session| &session.inbox).all(is_user_upload)
+    }
 }
 
 impl Session {

@@ -50,6 +50,9 @@ pub struct Leader {
 pub enum Priority {
     /// Enters the log at once.
     Interactive,
+    /// As `Interactive`, but on a moderately busy node it waits some milliseconds for other entries to share its WAL sync.
+    /// Any other proposal or barrier ends that wait.
+    Deferrable,
     /// Waits while [`Options::max_bulk_bytes`](crate::Options) of bulk entries are uncommitted.
     Bulk,
 }

@@ -19,14 +19,14 @@ use tokio::{
 use super::{
     Config,
     apply::Applier,
-    batching::{BatchCycle, Wait},
+    batching::{BatchCycle, Urgency, Wait},
     shared::Shared,
     transport::Transport,
     wal::{DEFAULT_SEGMENT_BYTES, Wal},
     workers::Workers,
 };
 use crate::{
-    Error, NodeId, Result, ShardId, StateMachine,
+    Error, NodeId, Priority, Result, ShardId, StateMachine,
     node::{Node, NodeConfig, Output, Packet, PeerIdentity, Reply, Request, RequestId, TaskResult},
 };
 
@@ -58,6 +58,8 @@ struct EventLoop {
     cycle: BatchCycle,
     /// The proposals and barriers that wait for the next cycle.
     collected: Vec<(Request, oneshot::Sender<Result<Reply>>)>,
+    /// The entries of the next outputs are those of a cycle that had no urgent request.
+    are_entries_deferrable: bool,
     /// Before `workers`, so that a worker which is retrying sees the channel close.
     events: mpsc::UnboundedReceiver<Event>,
     /// Each with the shard of a proposal or a barrier.
@@ -118,6 +120,7 @@ pub(super) fn start(
         transport,
         cycle,
         collected: Vec::new(),
+        are_entries_deferrable: false,
         events,
         replies: FxHashMap::default(),
         next_request_id: 0,
@@ -197,7 +200,8 @@ impl EventLoop {
                 self.node.tick(&*self.state_machine);
                 self.transport.close_idle_connections(time.monotonic_ms);
             }
-            if self.cycle.advance(now, read_wall_time) {
+            if let Some(urgency) = self.cycle.advance(now, read_wall_time) {
+                self.are_entries_deferrable = urgency == Urgency::Deferrable && !self.collected.is_empty();
                 let mut collected = std::mem::take(&mut self.collected);
                 collected.drain(..).for_each(|(request, reply)| self.submit_request(request, reply));
                 self.collected = collected;
@@ -239,6 +243,7 @@ impl EventLoop {
     fn handle_event(&mut self, event: Event, now: Instant) {
         match event {
             Event::Request(request @ (Request::Propose { .. } | Request::ReadBarrier { .. }), reply) => {
+                self.cycle.record_request(matches!(request, Request::Propose { priority: Priority::Deferrable, .. }));
                 self.collected.push((request, reply));
             }
             Event::ExpiringRequest(_, has_expired, reply) if has_expired() => {
@@ -250,7 +255,7 @@ impl EventLoop {
             }
             Event::Packet(from, packet) => {
                 if packet.get_payload_bytes() > 0 {
-                    self.cycle.record_append(from, now);
+                    self.cycle.record_append(from, packet.header.is_deferrable, now);
                 }
                 self.node.receive_packet(from, packet);
             }
@@ -268,6 +273,7 @@ impl EventLoop {
         let now_ms = time.monotonic_ms;
         self.node.set_time(time);
         used_time_ms.into_iter().for_each(|time_ms| self.node.report_used_time(time_ms));
+        let is_deferrable = std::mem::take(&mut self.are_entries_deferrable);
         for output in self.node.flush() {
             match output {
                 _ if self.is_superseded => return,
@@ -275,9 +281,15 @@ impl EventLoop {
                     tracing::error!("{reason}");
                     self.is_superseded = true;
                 }
-                Output::Send { to, lane, packet } => self.transport.send_packet(to, lane, packet, now_ms),
+                Output::Send { to, lane, mut packet } => {
+                    packet.header.is_deferrable = is_deferrable;
+                    self.transport.send_packet(to, lane, packet, now_ms);
+                }
                 Output::Reconnect(node) => self.transport.reconnect(node),
-                Output::Write(operations) => drop(self.workers.writes.send(operations)),
+                Output::Write(operations) => {
+                    self.cycle.record_write();
+                    let _ = self.workers.writes.send(operations);
+                }
                 Output::Apply { shard, entries } => {
                     self.cycle.count_entries(entries.len());
                     self.applier.queue_entries(shard, entries);

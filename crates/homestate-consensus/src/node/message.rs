@@ -64,6 +64,8 @@ pub struct Header {
     pub is_disk_full: bool,
     /// The sender cannot connect to the address on which the recipient serves clients.
     pub is_recipient_port_closed: bool,
+    /// The packet's entries are all [deferrable](crate::Priority::Deferrable). Only the driver sets and reads it.
+    pub is_deferrable: bool,
     pub identity: PeerIdentity,
 }
 

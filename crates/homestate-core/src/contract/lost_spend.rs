@@ -85,6 +85,9 @@ impl GuardedSpends {
 
     /// Returns `state` with the spends of its commits, and forgets the other spends.
     pub fn attach_to(&mut self, state: &GuardState) -> Result<GuardState> {
+        if self.0.is_empty() {
+            return Ok(state.clone());
+        }
         let mut free_count = MAX_GUARD_ENTRIES.saturating_sub(state.commits.len());
         let (mut commits, mut spends) = (VecDeque::new(), std::mem::take(&mut self.0));
         for commit in state.commits.iter().rev() {

@@ -126,6 +126,10 @@ impl Driver {
                 self.submit_proposal(proposal);
                 self.poll_round(context, now);
             }
+            if step.expedites_proposal {
+                // A barrier is urgent, so it takes the node's deferred proposals with it.
+                drop(self.node.consensus.start_read_barrier(self.household.shard, self.term));
+            }
             let mut wake_ms = step.wake_ms;
             if let Some(request) = step.permit_request {
                 self.permit_request = Some(self.node.admission.acquire_permit(request.class).boxed());

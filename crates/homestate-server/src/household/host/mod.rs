@@ -56,6 +56,8 @@ pub struct Input {
 pub struct Step {
     /// To submit in the term in which the host was created. At most one is in flight.
     pub proposal: Option<Proposal>,
+    /// Input waits behind a [deferrable](Priority::Deferrable) proposal, so that should wait no longer.
+    pub expedites_proposal: bool,
     /// At most one request is outstanding.
     pub permit_request: Option<PermitRequest>,
     /// The monotonic time of the next step, unless something else causes one.
@@ -98,7 +100,7 @@ struct Call<Caller> {
 
 enum RoundState<Charge> {
     Idle,
-    InFlight { _charge: Option<Charge> },
+    InFlight { is_deferrable: bool, _charge: Option<Charge> },
 }
 
 /// Times in `Option<u64>` fields are monotonic.
@@ -262,6 +264,7 @@ impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> 
                 .and_then(|start_ms| keepalive::send_keepalives(io, &mut self.sessions, start_ms, now_ms));
         }
         self.start_round(io, now_ms, &mut step)?;
+        step.expedites_proposal = self.expedite_round();
         let upload_ms = self.postpone_blocked_uploads(io, now_ms);
         let presence_ms = self.check_presence(io, now_ms);
         step.has_more |= self.remove_ended_sessions(io);

@@ -4,7 +4,7 @@ use homestate_authority::Round;
 use homestate_consensus::Priority;
 use homestate_core::{events::derive_events, wire::Message};
 
-use super::{Host, HostIo, OutputBuffer, Proposal, RoundState, Step};
+use super::{Host, HostIo, OutputBuffer, Proposal, RoundState, Step, session::Session};
 use crate::{NodeError, NodeResult, state_machine::Entry};
 
 impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> {
@@ -32,6 +32,7 @@ impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> 
             self.schedule_deadline(io.get_limits().max_deadline_wait_ms, now_ms, shard_time_ms);
             return Ok(());
         }
+        let is_deferrable = self.authority.is_input_deferrable();
         let (round, events) = io.with_log(|log| match self.authority.prepare_round(log, shard_time_ms)? {
             Some(Round::Append(append)) => {
                 derive_events(log, &append).map(|events| (Some(Round::Append(append)), events))
@@ -51,14 +52,26 @@ impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> 
                     false => Entry::AppendWithEvents { household, append, events, time_ms: shard_time_ms }.encode(),
                 };
                 let charge = (data.len() > io.get_limits().max_live_bytes).then(|| io.charge_upload(data.len()));
-                let priority = if charge.is_some() { Priority::Bulk } else { Priority::Interactive };
+                let priority = match charge {
+                    Some(_) => Priority::Bulk,
+                    None if is_deferrable => Priority::Deferrable,
+                    None => Priority::Interactive,
+                };
                 (Proposal::Entry { data, priority }, charge)
             }
         };
         // The next upload is read during a bulk round. Other input is read at the round's end at the latest.
         step.has_more |= charge.is_some();
-        (step.proposal, self.round) = (Some(proposal), RoundState::InFlight { _charge: charge });
+        let is_deferrable = matches!(proposal, Proposal::Entry { priority: Priority::Deferrable, .. });
+        (step.proposal, self.round) = (Some(proposal), RoundState::InFlight { is_deferrable, _charge: charge });
         Ok(())
+    }
+
+    /// Returns true once for a deferrable round behind which urgent input waits.
+    pub(super) fn expedite_round(&mut self) -> bool {
+        let RoundState::InFlight { is_deferrable: is_deferrable @ true, .. } = &mut self.round else { return false };
+        *is_deferrable = !self.authority.has_urgent_input() && !self.sessions.iter().any(Session::has_upload);
+        !*is_deferrable
     }
 
     /// Converts the authority's deadline to monotonic time, unless that was done and is still ahead.

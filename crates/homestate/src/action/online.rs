@@ -26,6 +26,8 @@ use crate::{
 
 /// How long [`Device::run_action`] tries to reach the gate before it accepts a local refusal.
 pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a waiter leaves the actions' lock to a step that has changed its entry. A step that fails notifies no commit.
+const STEP_END_TIMEOUT: Duration = Duration::from_millis(5);
 /// With a shorter time limit, an action with [`OnUnavailable::Refuse`] still has this long to leave.
 const MIN_SEND_TIMEOUT: Duration = Duration::from_secs(1);
 /// How many queued effects share the disk syncs of their start records. A crash can leave as many `unknown` that never ran.
@@ -177,6 +179,7 @@ impl Device {
     async fn wait_for_stored_decision(&self, request_id: &str) -> Result<ActionStatus> {
         let mut commits = self.watch_commits();
         loop {
+            commits.mark_unchanged();
             let request_id = request_id.to_owned();
             let read_status = move |store: &Store| store.watch_action_status(&request_id);
             let (status, entry_changes) = query_actions(&self.context, read_status).await?;
@@ -185,7 +188,13 @@ impl Device {
             }
             // With hundreds of held actions, a query by each waiter after each commit would starve the session.
             match entry_changes {
-                Some(mut changes) => _ = changes.changed().await,
+                Some(mut changes) => {
+                    _ = changes.changed().await;
+                    // The step that changed the entry still has the lock, and a query would need another thread to wait.
+                    if self.actions.is_locked() {
+                        _ = timeout(STEP_END_TIMEOUT, commits.changed()).await;
+                    }
+                }
                 None if commits.changed().await.is_err() => return Ok(status),
                 None => {}
             }

@@ -30,13 +30,14 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// A checkpoint syncs one file for each changed household, however little that has gained. So it waits one interval
 /// for each this many of them, up to `MAX_CHECKPOINT_INTERVAL_COUNT`, which bounds the replay after a crash.
 const HOUSEHOLDS_PER_CHECKPOINT_INTERVAL: usize = 1000;
-const MAX_CHECKPOINT_INTERVAL_COUNT: usize = 6;
+const MAX_CHECKPOINT_INTERVAL_COUNT: usize = 48;
 /// A write that is further in the future has the time of a wrong clock, so its age is unknown.
 const MAX_CLOCK_STEP_S: u64 = 3600;
 
 #[derive(Default)]
 pub struct Signals {
     buffered_bytes: AtomicUsize,
+    retained_bytes: AtomicUsize,
     state: Mutex<SignalState>,
     flush_requested: Condvar,
     buffer_released: Condvar,
@@ -74,8 +75,20 @@ impl Signals {
         }
     }
 
-    pub fn release_buffer(&self, byte_count: usize) {
+    pub fn get_retained_bytes(&self) -> usize {
+        self.retained_bytes.load(Relaxed)
+    }
+
+    /// Counts buffered bytes as retained instead.
+    pub fn retain_buffer(&self, byte_count: usize) {
+        self.retained_bytes.fetch_add(byte_count, Relaxed);
         self.buffered_bytes.fetch_sub(byte_count, Relaxed);
+    }
+
+    /// `byte_count` includes `retained_bytes`.
+    pub fn release_buffer(&self, byte_count: usize, retained_bytes: usize) {
+        self.retained_bytes.fetch_sub(retained_bytes, Relaxed);
+        self.buffered_bytes.fetch_sub(byte_count - retained_bytes, Relaxed);
         let _state = self.state.lock();
         self.buffer_released.notify_all();
     }
@@ -218,7 +231,9 @@ impl Node {
             drop(state);
             let has_interval_ended = Instant::now() >= checkpoint_time;
             interval_count += usize::from(has_interval_ended);
-            if has_interval_ended && is_checkpoint_due(interval_count, self.count_changed_households()) {
+            if has_interval_ended
+                && (self.is_retention_full() || is_checkpoint_due(interval_count, self.count_changed_households()))
+            {
                 self.run_write_step(true);
                 interval_count = 0;
             } else if is_flush_due() {
@@ -243,7 +258,7 @@ impl Node {
     }
 
     pub(crate) fn run_write_step(&self, is_checkpoint: bool) {
-        let result = if is_checkpoint { self.checkpoint() } else { self.flush() };
+        let result = if is_checkpoint { self.checkpoint() } else { self.flush_large_tails() };
         if let Err(error) = &result {
             tracing::error!(%error, "cannot write household logs");
         }
@@ -347,6 +362,6 @@ mod tests {
     #[test]
     fn checkpoints_of_many_households_are_less_frequent_up_to_a_bound() {
         let count_intervals = |household_count| (1..).find(|count| is_checkpoint_due(*count, household_count));
-        assert_eq!([0, 1000, 1001, 4500, 1_000_000].map(count_intervals), [1, 1, 2, 5, 6].map(Some));
+        assert_eq!([0, 1000, 1001, 4500, 1_000_000].map(count_intervals), [1, 1, 2, 5, 48].map(Some));
     }
 }

@@ -8,6 +8,7 @@ use std::{
 
 use homestate_core::HouseholdId;
 use homestate_fs::AlignedBuffer;
+use parking_lot::MutexGuard;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
@@ -43,20 +44,24 @@ impl Writer {
     pub fn schedule_cleanup(&mut self, household: &Arc<Household>) {
         self.cleanup_queue.push(household.clone());
     }
+
+    pub(crate) fn schedule_removed_households(&mut self, node: &Node) {
+        self.cleanup_queue.extend(node.take_removed_households());
+    }
 }
 
 impl Node {
     /// Returns about the number of files that a checkpoint would sync.
     pub(crate) fn count_changed_households(&self) -> usize {
-        let unflushed_count =
-            self.list_shards().iter().map(|(_, shard)| shard.state.lock().changed_households.len()).sum();
+        let count_unflushed = |state: &ShardState| state.changed_households.len().max(state.retained_households.len());
+        let unflushed_count = self.list_shards().iter().map(|(_, shard)| count_unflushed(&shard.state.lock())).sum();
         self.writer.lock().changed_households.len().max(unflushed_count)
     }
 
     /// Writes every buffered record, without a sync.
     pub(crate) fn flush(&self) -> Result<()> {
         let mut writer = self.writer.lock();
-        writer.cleanup_queue.extend(self.take_removed_households());
+        writer.schedule_removed_households(self);
         self.list_shards().iter().try_for_each(|(_, shard)| self.flush_shard(&mut writer, shard, |_, _| ()))
     }
 
@@ -69,6 +74,20 @@ impl Node {
         capture: impl FnOnce(&mut ShardState, &BTreeSet<HouseholdId>) -> T,
     ) -> Result<T> {
         let mut state = shard.state.lock();
+        self.seal_events(&mut state);
+        let mut retained_households = std::mem::take(&mut state.retained_households);
+        state.changed_households.append(&mut retained_households);
+        self.write_changed_households(writer, shard, state, capture)
+    }
+
+    /// As [`Self::flush_shard`], for only the `changed_households` of `state`, which is that of `shard`.
+    pub(crate) fn write_changed_households<T>(
+        &self,
+        writer: &mut Writer,
+        shard: &Shard,
+        mut state: MutexGuard<'_, ShardState>,
+        capture: impl FnOnce(&mut ShardState, &BTreeSet<HouseholdId>) -> T,
+    ) -> Result<T> {
         let ids = std::mem::take(&mut state.changed_households);
         let households = ids.iter().filter_map(|id| state.households.get(id));
         let writes: Vec<_> = households
@@ -96,7 +115,8 @@ impl Node {
             }
             result => result?,
         }
-        self.signals.release_buffer(write.frames.iter().map(Frame::get_memory_bytes).sum());
+        let retained_bytes = std::mem::take(&mut household.state.lock().retained_bytes);
+        self.signals.release_buffer(write.frames.iter().map(Frame::get_memory_bytes).sum(), retained_bytes);
         if is_indexing_due(&household.state.lock().written, &self.options) {
             self.signals.queue_job(household, Job::Index);
         }
@@ -149,7 +169,7 @@ impl Node {
             return Ok(());
         }
         // A household is listed here only after it has left its shard, so the catalog lacks it.
-        writer.cleanup_queue.extend(self.take_removed_households());
+        writer.schedule_removed_households(self);
         writer.changed_households.extend(writer.cleanup_queue.iter().map(|household| household.id));
         let shards = self.list_shards();
         let references: Vec<_> = shards.iter().map(|(_, shard)| Arc::downgrade(shard)).collect();

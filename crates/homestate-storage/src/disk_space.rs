@@ -44,7 +44,8 @@ impl Node {
     pub fn read_free_space(&self) -> Result<FreeSpace> {
         let space = self.directory.get_file_system().read_disk_space(&self.directory).with_path(&self.directory)?;
         let reserve_bytes = self.options.reserve_bytes.unwrap_or(MAX_DEFAULT_RESERVE_BYTES.min(space.total_bytes / 4));
-        let free_bytes = space.available_bytes.saturating_sub(self.signals.get_buffered_bytes() as u64);
+        let unwritten_bytes = self.signals.get_buffered_bytes() + self.signals.get_retained_bytes();
+        let free_bytes = space.available_bytes.saturating_sub(unwritten_bytes as u64);
         let min_free_bytes = reserve_bytes.min(MAX_DEFAULT_RESERVE_BYTES) / MIN_FREE_DIVISOR;
         let usable_bytes = free_bytes.saturating_sub(min_free_bytes + self.incoming_bytes.load(Relaxed));
         Ok(FreeSpace { free_bytes, reserve_bytes, usable_bytes })
@@ -85,9 +86,9 @@ impl Node {
         let manifest = Some(FileExtent { id: FileId::generate(&directory, FileKind::Manifest), length: 0 });
         state.written =
             LogState { head: state.head, restore_attempt: state.restore_attempt, manifest, ..LogState::default() };
-        let byte_count = state.discard_unwritten();
+        let (byte_count, retained_bytes) = state.discard_unwritten();
         drop(state);
-        self.signals.release_buffer(byte_count);
+        self.signals.release_buffer(byte_count, retained_bytes);
         slots.into_iter().for_each(|mut slot| self.cache_budget.clear_slot(&mut slot));
         writer.catalog = None;
         self.mark_dirty();

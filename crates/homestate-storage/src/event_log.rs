@@ -26,6 +26,8 @@ const SEGMENT_SUFFIXES: [u64; 2] = [0xfeed_feed_feed_0000, 0xfeed_feed_feed_0001
 const DAY_MS: i64 = 86_400_000;
 /// A segment with this many events ends early, which bounds the disk space of a shard's events.
 const MAX_SEGMENT_EVENT_COUNT: u64 = 1 << 25;
+/// About 200 events.
+const MAX_OPEN_BYTES: usize = 8 << 10;
 const OFFSET_BITS: u32 = 44;
 const READ_BYTES_PER_EVENT: usize = 64;
 
@@ -120,7 +122,7 @@ impl Storage {
         let is_applied = self.node.apply_entry(id.shard, index, |shard| {
             let is_applied = self.node.push_to_household(shard, index, id, |state| state.push_append(append));
             if is_applied {
-                self.node.push_events(shard, index, id, events, Some(day));
+                self.node.push_events(shard, id, events, Some(day));
             }
             is_applied
         });
@@ -129,7 +131,10 @@ impl Storage {
 
     /// It does no I/O.
     pub fn get_event_log(&self, shard: u32) -> EventLog {
-        let (status, segments) = self.with_shard(shard, |state| (state.get_status(), state.list_segments(shard)));
+        let (status, segments) = self.with_shard(shard, |state| {
+            self.node.seal_events(state);
+            (state.get_status(), state.list_segments(shard))
+        });
         EventLog { node: self.node.clone(), status, segments }
     }
 }
@@ -149,6 +154,7 @@ impl ShardState {
 
     /// The caller retires the returned segments.
     pub fn remove_event_segments(&mut self, shard: u32) -> Vec<Arc<Household>> {
+        self.open_events = None;
         let ids = SEGMENT_SUFFIXES.map(|suffix| HouseholdId { shard, suffix });
         let removed: Vec<_> = ids.iter().filter_map(|id| self.households.remove(id)).collect();
         self.changed_households.extend(removed.iter().map(|segment| segment.id));
@@ -157,23 +163,33 @@ impl ShardState {
 }
 
 impl Node {
-    /// Adds the events of the entry at `index`, which has just changed `household`. A later `day` starts a segment.
-    pub fn push_events(
-        &self,
-        shard: &mut ShardState,
-        index: u64,
-        household: HouseholdId,
-        events: Vec<Event>,
-        day: Option<u64>,
-    ) {
+    /// Adds the events of the last entry, which has just changed `household`. A later `day` starts a segment.
+    pub fn push_events(&self, shard: &mut ShardState, household: HouseholdId, events: Vec<Event>, day: Option<u64>) {
         let day = day.unwrap_or(0);
         if events.is_empty() {
             return;
         }
-        let (id, start, event_count) = match shard.list_segments(household.shard).pop() {
+        if shard.open_events.as_ref().is_some_and(|open| day > open.start.day) {
+            self.seal_events(shard);
+        }
+        let mut open = shard.open_events.take().unwrap_or_else(|| self.open_events(shard, household, day));
+        let position = shard.households[&household].state.lock().head.position;
+        events.into_iter().for_each(|event| open.push_event(&StoredEvent { household, position, event }));
+        let is_due = open.is_due();
+        shard.open_events = Some(open);
+        if is_due {
+            self.seal_events(shard);
+        }
+    }
+
+    /// Starts a record in the segment for the events of `day`. `household` is any of the shard.
+    fn open_events(&self, shard: &mut ShardState, household: HouseholdId, day: u64) -> OpenEvents {
+        let mut is_repairing = false;
+        let (segment, start, previous_count) = match shard.list_segments(household.shard).pop() {
             None => (HouseholdId { suffix: SEGMENT_SUFFIXES[0], ..household }, SegmentStart { day, offset: 0 }, 0),
             Some(Segment { household: last, start, end_offset }) => {
                 if day <= start.day && end_offset - start.offset < MAX_SEGMENT_EVENT_COUNT {
+                    is_repairing = last.state.lock().repair_frames.is_some();
                     (last.id, start, end_offset - start.offset)
                 } else {
                     let id = HouseholdId { suffix: last.id.suffix ^ 1, ..household };
@@ -184,31 +200,68 @@ impl Node {
                 }
             }
         };
-        let position = shard.households[&household].state.lock().head.position;
-        let events = events.into_iter().map(|event| StoredEvent { household, position, event });
-        let append = Append { epoch: start.encode(), records: vec![encode_record(event_count + 1, events)] };
-        let is_applied = self.push_to_household(shard, index, id, |state| state.push_append(append));
-        assert!(is_applied, "event {event_count} does not continue segment {id}");
+        OpenEvents {
+            segment,
+            start,
+            previous_count,
+            is_repairing,
+            builder: BatchBuilder::default(),
+            buffer: Vec::new(),
+        }
+    }
+
+    /// Appends the open events to their segment. It precedes every read of a segment's head or frames.
+    pub fn seal_events(&self, shard: &mut ShardState) {
+        let Some(OpenEvents { segment, start, previous_count, builder, .. }) = shard.open_events.take() else { return };
+        let positions = Positions::new_contiguous(previous_count + 1, builder.get_write_count());
+        let append = Append { epoch: start.encode(), records: vec![Record { positions, batch: builder.finish() }] };
+        let is_applied = self.push_to_household(shard, shard.applied_index, segment, |state| state.push_append(append));
+        assert!(is_applied, "event {previous_count} does not continue segment {segment}");
     }
 }
 
-/// Each write has a key of its own, so no compaction removes one.
-fn encode_record(first_position: Position, events: impl Iterator<Item = StoredEvent>) -> Record {
-    let (mut builder, mut value) = (BatchBuilder::default(), Vec::with_capacity(READ_BYTES_PER_EVENT));
-    for (position, event) in (first_position..).zip(events) {
-        value.clear();
-        crate::format::append_serialized(&mut value, &event);
+/// The next record of a segment. A record for each Raft entry would cost as much as the entry's own.
+///
+/// Replicas end their records at different events, and agree on each event's segment and position.
+pub struct OpenEvents {
+    segment: HouseholdId,
+    start: SegmentStart,
+    /// The events that the segment has.
+    previous_count: u64,
+    /// A repair cuts the segment at a Raft index, so each entry then needs its own record.
+    is_repairing: bool,
+    /// It has at least one event.
+    builder: BatchBuilder,
+    buffer: Vec<u8>,
+}
+
+impl OpenEvents {
+    fn get_last_position(&self) -> Position {
+        self.previous_count + self.builder.get_write_count() as u64
+    }
+
+    fn is_due(&self) -> bool {
+        self.is_repairing
+            || self.builder.get_raw_bytes() >= MAX_OPEN_BYTES
+            || self.get_last_position() >= MAX_SEGMENT_EVENT_COUNT
+    }
+
+    /// Each write has a key of its own, its position in hexadecimal, so no compaction removes one.
+    fn push_event(&mut self, event: &StoredEvent) {
+        let position = self.get_last_position() + 1;
+        let key = [24, 20, 16, 12, 8, 4, 0].map(|shift| b"0123456789abcdef"[(position >> shift & 15) as usize]);
+        self.buffer.clear();
+        crate::format::append_serialized(&mut self.buffer, event);
         let header = WriteHeader {
             version: Version { actor: ActorId(1), sequence: position },
             device: DeviceId::CLOUD,
             operation: Operation::Put,
-            key: &format!("{position:07x}"),
+            key: str::from_utf8(&key).expect("digits are ASCII"),
             supersedes: Default::default(),
             read_position: 0,
             timestamp_ms: 0,
             ends_transaction: true,
         };
-        builder.push(&header, &value);
+        self.builder.push(&header, &self.buffer);
     }
-    Record { positions: Positions::new_contiguous(first_position, builder.get_write_count()), batch: builder.finish() }
 }

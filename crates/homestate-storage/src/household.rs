@@ -49,6 +49,8 @@ pub struct HouseholdState {
     captured: Option<Arc<Vec<Frame>>>,
     /// Applied after `captured`.
     pending: Vec<Frame>,
+    /// The memory of the unwritten frames that are [retained](crate::small_tails).
+    pub retained_bytes: usize,
     /// The head after `pending`.
     pub head: Cursor,
     pub restore_attempt: Option<u64>,
@@ -145,11 +147,11 @@ impl HouseholdState {
         self.captured.as_deref().map_or(&[][..], Vec::as_slice).iter().chain(&self.pending)
     }
 
-    /// Returns the memory that the frames took.
-    pub fn discard_unwritten(&mut self) -> usize {
+    /// Returns the memory that the frames took, and the retained part of it.
+    pub fn discard_unwritten(&mut self) -> (usize, usize) {
         let byte_count = self.iter_unwritten().map(Frame::get_memory_bytes).sum();
         (self.captured, self.pending) = Default::default();
-        byte_count
+        (byte_count, std::mem::take(&mut self.retained_bytes))
     }
 }
 

@@ -36,6 +36,7 @@ mod repair;
 mod restore;
 mod scrub;
 mod shard_record;
+mod small_tails;
 mod snapshot;
 mod storage;
 mod writeback;

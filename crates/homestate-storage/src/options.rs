@@ -14,6 +14,8 @@ pub struct StorageOptions {
     pub max_open_files: usize,
     /// Applied records are written to their files once this much is buffered, or at a checkpoint.
     pub write_buffer_bytes: usize,
+    /// Up to this many bytes, the records of households with few of them wait for a checkpoint, and do not count as buffered.
+    pub max_retained_bytes: usize,
     /// Above this much buffered data, `apply` waits for the disk.
     pub max_buffered_bytes: usize,
     /// The disk space to keep free. By default it is a quarter of the file system, up to 1 GiB.
@@ -59,6 +61,7 @@ impl Default for StorageOptions {
             cache_bytes: 256 << 20,
             max_open_files: 2048,
             write_buffer_bytes: 8 << 20,
+            max_retained_bytes: 256 << 20,
             max_buffered_bytes: 256 << 20,
             reserve_bytes: None,
             checkpoint_interval: Some(Duration::from_secs(5)),
@@ -88,5 +91,10 @@ impl StorageOptions {
     /// Returns the size below which a tail or a segment is too small to be worth work of its own.
     pub(crate) fn get_small_file_bytes(&self) -> u64 {
         self.segment_bytes / 8
+    }
+
+    /// Returns the memory up to which a household's unwritten records are not worth a write of their own.
+    pub(crate) fn get_small_tail_bytes(&self) -> usize {
+        self.segment_bytes as usize / 256
     }
 }

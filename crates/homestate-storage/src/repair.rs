@@ -20,7 +20,8 @@ pub struct HouseholdRepair {
 impl Storage {
     pub fn start_repair(&self, id: HouseholdId) -> Result<HouseholdRepair> {
         let shard = self.node.find_shard(id.shard).ok_or(StorageError::HouseholdRemoved(id))?;
-        let shard = shard.state.lock();
+        let mut shard = shard.state.lock();
+        self.node.seal_events(&mut shard);
         let damaged = shard.households.get(&id).ok_or(StorageError::HouseholdRemoved(id))?.clone();
         let mut state = damaged.state.lock();
         if state.repair_frames.is_some() {

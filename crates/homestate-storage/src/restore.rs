@@ -96,7 +96,7 @@ impl Node {
                 });
                 // A consumer may have seen the restore's reset while the household was hidden.
                 if is_applied && shard.get_status().phase == ShardPhase::Serving && shard.is_visible(id) {
-                    self.push_events(shard, index, id, vec![Event::HOUSEHOLD_CHANGED], None);
+                    self.push_events(shard, id, vec![Event::HOUSEHOLD_CHANGED], None);
                 }
                 return is_applied;
             }

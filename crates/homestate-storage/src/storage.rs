@@ -23,6 +23,7 @@ use crate::{
     cache::CacheBudget,
     checkpoint::Writer,
     error::PathContext,
+    event_log::OpenEvents,
     format::{
         catalog::{Catalog, LogState},
         catalog_file::{CATALOG_FILE_NAME, CatalogFile, recover_catalog},
@@ -81,6 +82,10 @@ pub(crate) struct ShardState {
     pub record: ShardRecord,
     /// The households that gained frames, joined the shard or left it since the last flush.
     pub changed_households: BTreeSet<HouseholdId>,
+    /// The households whose frames a flush has [left in memory](crate::small_tails) since the last checkpoint.
+    pub retained_households: BTreeSet<HouseholdId>,
+    /// The last events, which are not in their segment yet.
+    pub open_events: Option<OpenEvents>,
     /// The catalog has an older `record`.
     pub is_record_changed: bool,
     pub outbox_index: OutboxIndex,
@@ -261,9 +266,14 @@ impl Storage {
         shards.iter().map(|(number, shard)| (*number, shard.stored_bytes.load(Ordering::Relaxed))).collect()
     }
 
-    /// Returns the memory of the applied records that are not yet in a file.
+    /// Returns the memory of the applied records that are not yet in a file, without [`Self::get_retained_bytes`].
     pub fn get_buffered_bytes(&self) -> usize {
         self.node.signals.get_buffered_bytes()
+    }
+
+    /// Returns the memory of the records that wait for the next checkpoint because their households have few.
+    pub fn get_retained_bytes(&self) -> usize {
+        self.node.signals.get_retained_bytes()
     }
 
     /// Reports whether the last background write failed, for example on a full disk. It is retried.
@@ -454,8 +464,8 @@ impl Node {
     pub fn take_removed_households(&self) -> Vec<Arc<Household>> {
         let households = std::mem::take(&mut *self.removed_households.lock());
         for household in &households {
-            let byte_count = household.state.lock().discard_unwritten();
-            self.signals.release_buffer(byte_count);
+            let (byte_count, retained_bytes) = household.state.lock().discard_unwritten();
+            self.signals.release_buffer(byte_count, retained_bytes);
         }
         households
     }

@@ -47,3 +47,30 @@ fn events_are_kept_until_their_second_following_day_with_events() {
     storage.apply_shard_change(SHARD, index + 1, ShardChange::BeginRestore(Generation(1)));
     assert_eq!(read_positions(&storage), (0, Vec::new()));
 }
+
+#[test]
+fn events_that_share_a_record_survive_a_repair_at_any_index() {
+    let (directory, mut reference) = (tempfile::tempdir().unwrap(), MemoryLog::default());
+    let storage = Storage::open(directory.path(), build_manual_options()).unwrap();
+    let mut apply_entries = |count| {
+        for _ in 0..count {
+            let append = build_append(&mut reference, 1, &[vec![Write::put("key", "value")]]);
+            reference.apply(&append).unwrap();
+            let index = storage.get_applied_index(SHARD) + 1;
+            assert!(storage.apply_with_events(index, HOUSEHOLD, append, vec![Event::HOUSEHOLD_CHANGED], 0).unwrap());
+        }
+    };
+    let segment = homestate_core::HouseholdId { shard: SHARD, suffix: 0xfeed_feed_feed_0000 };
+    apply_entries(500);
+    let mut repair = storage.start_repair(segment).unwrap();
+    apply_entries(3);
+    let export = storage.export_household(segment).unwrap();
+    apply_entries(3);
+    copy_stream(&export, &mut repair.import);
+    repair.finish().unwrap();
+    apply_entries(3);
+    storage.checkpoint().unwrap();
+    drop((export, storage));
+    let storage = Storage::open(directory.path(), build_manual_options()).unwrap();
+    assert_eq!(read_positions(&storage), (0, Vec::from_iter(1..=509)));
+}

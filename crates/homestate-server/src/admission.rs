@@ -16,8 +16,9 @@ use std::{
     collections::VecDeque,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
+    time::Instant,
 };
 
 use homestate_core::wire::CloseReason;
@@ -93,6 +94,8 @@ pub struct Admission {
     state: Mutex<State>,
     /// Follows `upload_byte_count`, so that a read of a socket takes no lock.
     has_upload_room: AtomicBool,
+    /// The time that all bulk steps, and all steps of handshakes, have waited for their permits.
+    wait_times_us: [AtomicU64; 2],
 }
 
 /// The right to run one step.
@@ -125,17 +128,19 @@ impl Charge {
 impl Admission {
     pub fn new(config: AdmissionConfig, permit_count: usize) -> Arc<Self> {
         let state = Mutex::new(State { free_permit_count: permit_count, ..State::default() });
-        Arc::new(Self { config, state, has_upload_room: AtomicBool::new(true) })
+        Arc::new(Self { config, state, has_upload_room: AtomicBool::new(true), wait_times_us: Default::default() })
     }
 
     /// Queues at once. Resolves to `None` only for the start of a handshake that was displaced.
     pub fn acquire_permit(self: &Arc<Self>, class: Class) -> impl Future<Output = Option<Permit>> + use<> {
-        let receiver = self.enqueue(class);
+        let (receiver, start_time) = (self.enqueue(class), Instant::now());
         async move {
             let permit = receiver.await.ok()?;
             // Without this, a permit would be held only while a thread runs the step, so one would
             // always be free and every step would go straight into the executor's queue.
             homestate_executor::yield_before_bulk_step().await;
+            let wait_time_us = &permit.0.wait_times_us[usize::from(class < Class::SmallCatchUp)];
+            wait_time_us.fetch_add(start_time.elapsed().as_micros() as u64, Relaxed);
             Some(permit)
         }
     }
@@ -193,6 +198,11 @@ impl Admission {
 
     pub fn get_waiter_count(&self) -> usize {
         self.state.lock().count_waiting_households()
+    }
+
+    /// Returns the time that all bulk steps, and all steps of handshakes, have waited for their permits.
+    pub fn get_wait_times_s(&self) -> [f64; 2] {
+        self.wait_times_us.each_ref().map(|time_us| time_us.load(Relaxed) as f64 / 1e6)
     }
 
     pub fn get_upload_byte_count(&self) -> usize {

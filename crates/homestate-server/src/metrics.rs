@@ -189,6 +189,9 @@ pub(crate) async fn serve_metrics(State(node): State<Arc<Node>>) -> NodeResult<i
         .for_each(|(name, help, value)| sampled.register(name, help, ConstGauge::new(value as i64)));
     let evictions = ConstCounter::new(connections.evicted_count);
     sampled.register("evicted_connections", "Connections closed at the limit, to admit another", evictions);
+    let [bulk_wait, handshake_wait] = node.admission.get_wait_times_s().map(ConstCounter::new);
+    sampled.register("bulk_wait_seconds", "Time that households have waited for bulk capacity", bulk_wait);
+    sampled.register("handshake_wait_seconds", "Time that served TLS handshakes have waited", handshake_wait);
     let dropped_lines = ConstCounter::new(COUNT_DROPPED_LOG_LINES.get().map_or(0, |count| count() as u64));
     sampled.register("dropped_log_lines", "Log lines dropped because stderr was not read", dropped_lines);
     node.outbox.register_metrics(&mut sampled);

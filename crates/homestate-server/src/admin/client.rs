@@ -236,6 +236,12 @@ impl AdminClient {
         self.call_node(node, Method::GET, "/v1/admin/node", &()).await
     }
 
+    /// Returns the text of the node's `/metrics`.
+    pub async fn get_metrics(&self, node: NodeId) -> Result<String> {
+        let body = self.send(self.get_address(node)?, Method::GET, "/metrics", Bytes::new(), ATTEMPT_TIMEOUT).await?;
+        String::from_utf8(body.into()).map_err(build_document_error)
+    }
+
     /// Replaces the node's test controls. They stay in effect across restarts.
     pub async fn set_test_controls(&self, node: NodeId, controls: &TestControls) -> Result<()> {
         self.call_node::<Done>(node, Method::PUT, "/v1/admin/node/test-controls", controls).await.map(drop)

@@ -27,6 +27,9 @@ pub struct WorkloadArguments {
     /// Uses the sizes of the workload's `multi_machine` table.
     #[arg(long)]
     pub multi_machine: bool,
+    /// The name under which the report lists this machine.
+    #[arg(long, default_value = "localhost", value_name = "NAME")]
+    pub machine: String,
 }
 
 #[derive(Args, Clone, Debug)]
@@ -169,6 +172,7 @@ impl WorkloadArguments {
             "--out".into(),
             self.output_directory.clone().into(),
             format!("--scale={}", self.scale).into(),
+            format!("--machine={}", self.machine).into(),
         ];
         arguments.extend(self.multi_machine.then(|| "--multi-machine".into()));
         arguments

@@ -127,6 +127,7 @@ async fn run_processes(
     let server_options = ServerOptions {
         program: &program,
         output_directory,
+        machine: &arguments.common.machine,
         placements: cores.servers.clone(),
         cgroup_parent: arguments.servers.cgroup_parent.as_deref(),
         environment: archive.as_ref().map(|archive| archive.environment.clone()).unwrap_or_default(),

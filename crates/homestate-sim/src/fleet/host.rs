@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, bail};
 use homestate_server::{
-    config::{NodeAddresses, PORTS_PER_NODE},
+    config::{Config, NodeAddresses, PORTS_PER_NODE},
     launcher::{ClusterDirectory, ClusterOptions},
 };
 use tokio::signal::unix::{SignalKind, signal};
@@ -37,18 +37,22 @@ pub fn provision_cluster(arguments: &ProvisionArguments) -> Result<()> {
 pub async fn run_host(arguments: &HostArguments) -> Result<()> {
     let workload = arguments.common.load_workload()?;
     let timeline = Timeline::start_at(arguments.start_at);
+    let (cluster, sizes) = (ClusterDirectory::open(&arguments.cluster)?, &workload.servers);
+    let node = cluster.get_nodes().get(arguments.server_index);
+    let config_path = cluster
+        .get_config_path(node.with_context(|| format!("the cluster has no server {}", arguments.server_index))?.id);
+    let (admission, worker_thread_count) = (sizes.admission.clone(), Some(sizes.cores_each));
+    Config { admission, worker_thread_count, ..Config::load(&config_path)? }.save(&config_path)?;
+    let core_count = sizes.shared_core_count.unwrap_or(sizes.cores_each);
     let options = ServerOptions {
         program: &arguments.servers.find_program()?,
         output_directory: &arguments.common.output_directory,
-        placements: vec![(
-            arguments.server_index,
-            os::list_allowed_cores()?.into_iter().take(workload.servers.cores_each).collect(),
-        )],
+        machine: &arguments.common.machine,
+        placements: vec![(arguments.server_index, os::list_allowed_cores()?.into_iter().take(core_count).collect())],
         cgroup_parent: arguments.servers.cgroup_parent.as_deref(),
         environment: Vec::new(),
     };
-    let servers =
-        Servers::start(&workload, ClusterDirectory::open(&arguments.cluster)?, options, timeline.get_time_s())?;
+    let servers = Servers::start(&workload, cluster, options, timeline.get_time_s())?;
     let run = &workload.run;
     let drain_end_s = run.measured_duration_s + run.drain_timeout_s;
     let mut terminate = signal(SignalKind::terminate())?;

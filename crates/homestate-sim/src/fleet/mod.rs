@@ -18,6 +18,7 @@ mod schedule;
 mod servers;
 mod setup_cache;
 mod timer;
+mod usage;
 pub mod values;
 mod worker;
 pub mod workload;

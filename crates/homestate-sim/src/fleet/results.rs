@@ -6,11 +6,12 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    measure::Sample,
+    measure::{ReconnectTrace, Sample},
+    usage::Usage,
     workload::{FaultKind, PassLimits},
 };
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 const EXTENSION: &str = "result";
 const MAX_MESSAGE_COUNT: usize = 50;
 
@@ -19,6 +20,8 @@ const MAX_MESSAGE_COUNT: usize = 50;
 pub struct RunResult {
     pub pass: PassLimits,
     pub samples: Vec<Sample>,
+    pub traces: Vec<ReconnectTrace>,
+    pub usages: Vec<Usage>,
     /// How late each scheduled operation of the measured phase began.
     pub lags_ms: Vec<f32>,
     /// Operations and decisions by kind.
@@ -53,8 +56,6 @@ pub struct ServerResult {
     /// From 0 s until deferred work had stopped after the drain.
     pub cpu_s: f64,
     pub peak_resident_bytes: u64,
-    /// Pairs of a time and the CPU seconds used from 0 s until then.
-    pub cpu_series: Vec<[f64; 2]>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -89,6 +90,8 @@ impl RunResult {
         // A sum of peaks is an upper bound on the peak of the sum.
         self.pass.peak_storage_gb += other.pass.peak_storage_gb;
         self.samples.extend(other.samples);
+        self.traces.extend(other.traces);
+        self.usages.extend(other.usages);
         self.lags_ms.extend(other.lags_ms);
         other.counts.iter().for_each(|(name, &count)| self.add_count(name, count));
         self.verified_household_count += other.verified_household_count;

@@ -23,6 +23,7 @@ use super::{
     results::RunResult,
     schedule::{Barrier, COLD_START_LEAD_S, CONNECT_LEAD_S, Timeline, get_history_clock_s, list_period_boundaries},
     setup_cache::{SetupEntry, SetupMode},
+    usage::{self, Source, Usage},
     values::ValueGenerator,
     workload::FaultKind,
 };
@@ -210,8 +211,17 @@ impl Worker<'_> {
             context.drain.cancel();
             Ok(cpu_s)
         };
-        let (undrained, light_undrained, start_cpu_s) =
-            tokio::try_join!(scripts, light_scripts, start_cpu_s).context("measured phase")?;
+        let (machine, end_s) = (&self.arguments.common.machine, run.measured_duration_s);
+        let usages = async {
+            let source = Source::Worker(self.arguments.worker_index);
+            Ok(tokio::join!(
+                Usage::record(machine, Source::Machine, timeline, end_s, async || usage::read_machine()),
+                Usage::record(machine, source, timeline, end_s, async || usage::read_process(std::process::id())),
+            ))
+        };
+        let (undrained, light_undrained, start_cpu_s, usages) =
+            tokio::try_join!(scripts, light_scripts, start_cpu_s, usages).context("measured phase")?;
+        self.result.usages.extend(<[_; 2]>::from(usages));
         self.result.device_cpu_s =
             os::read_cpu_time_s(std::process::id()).zip(start_cpu_s).map_or(0.0, |(end_s, start_s)| end_s - start_s);
         self.result.device_resident_bytes = os::read_peak_resident_bytes(std::process::id()).unwrap_or(0);

@@ -16,7 +16,7 @@ use super::{
 };
 use crate::fleet::{
     link::Link,
-    measure::{AFTER_VERIFICATION_S, HouseholdLog, Sample},
+    measure::{AFTER_VERIFICATION_S, HouseholdLog, ReconnectTrace, Sample},
     plan::HouseholdPlan,
     results::{RunResult, ServerBytes},
     schedule::list_gauge_times,
@@ -166,7 +166,9 @@ pub fn build_samples<'a>(
         is_light: plan.is_light,
         ..sample
     };
-    result.samples = log.compute_samples(workload).into_iter().map(label_sample).collect();
+    let (samples, traces) = log.compute_samples(workload);
+    result.samples = samples.into_iter().map(label_sample).collect();
+    result.traces = traces.into_iter().map(|trace| ReconnectTrace { is_light: plan.is_light, ..trace }).collect();
     for time_s in list_gauge_times(workload, Metric::StorageAmplification).into_iter().chain([AFTER_VERIFICATION_S]) {
         let byte_count = log.compute_cloud_logical_bytes(time_s);
         let entries = server_indexes.iter().map(|&server_index| ServerBytes { server_index, time_s, byte_count });

@@ -26,7 +26,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::io::InspectReader;
 
 use super::{LightDevice, LightHousehold, replica::LightReplica};
-use crate::fleet::link::LinkStream;
+use crate::fleet::{link::LinkStream, measure::ConnectionLog};
 
 /// For TCP and TLS together.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -135,6 +135,14 @@ impl LightHousehold {
             Err(error) => return Err((build_error(&address, error), DialFailure::Unreachable)),
         };
         let round_trip = device.route.lock().record_handshake(dial_time, start_time.elapsed() - dial_time);
+        if let Some(timeline) = self.context.timeline.get() {
+            let instants = [start_time, start_time + dial_time, Instant::now()];
+            self.state.lock().logs[device.index].connections.push(ConnectionLog {
+                times_s: instants.map(|instant| timeline.convert_instant(instant.into_std())),
+                server_index: self.context.server_addresses.iter().position(|known| *known == address),
+                is_relayed: false,
+            });
+        }
         Ok(Connection { framed: Framed::new(stream, MAX_MESSAGE_BYTES), address, round_trip })
     }
 
@@ -295,6 +303,9 @@ impl<'a> SessionDriver<'a> {
             self.session.is_awaiting_reply(),
             now,
         );
+        if let Some(log) = state.logs[self.device.index].connections.last_mut() {
+            log.is_relayed |= self.leader_hint.is_some();
+        }
         household.record_snapshot(state, self.device, self.phase);
         Ok(())
     }

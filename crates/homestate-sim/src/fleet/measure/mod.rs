@@ -11,12 +11,14 @@ mod reconnect;
 mod storage;
 #[cfg(test)]
 mod tests;
+mod trace;
 
 pub use escrow::{BudgetSample, EscrowUpdate};
 use homestate_core::{Version, knowledge::VersionVector};
 pub use ledger::{Ledger, LedgerWrite};
 use serde::{Deserialize, Serialize};
 pub use storage::StorageObservation;
+pub use trace::{ConnectionLog, PHASES, ReconnectTrace};
 
 use super::{
     schedule::list_coverage_times,
@@ -105,6 +107,8 @@ pub struct DeviceLog {
     /// In time order. The first is from before 0 s, unless the device was added later.
     pub snapshots: Vec<Snapshot>,
     pub restorations: Vec<Restoration>,
+    /// In time order. Only light devices record them.
+    pub connections: Vec<ConnectionLog>,
     /// The scripted intervals in which the device was offline, powered off or not enrolled.
     pub outages: Vec<[f64; 2]>,
     pub loss_stalls: Vec<[f64; 2]>,
@@ -142,15 +146,15 @@ pub struct HouseholdLog {
 }
 
 impl HouseholdLog {
-    pub fn compute_samples(&self, workload: &Workload) -> Vec<Sample> {
+    pub fn compute_samples(&self, workload: &Workload) -> (Vec<Sample>, Vec<ReconnectTrace>) {
         let measured_duration_s = workload.run.measured_duration_s;
         let mut samples = Vec::new();
         let reconnects = reconnect::find_reconnects(self, measured_duration_s);
-        reconnect::append_samples(self, &reconnects, measured_duration_s, &mut samples);
+        let traces = reconnect::append_samples(self, &reconnects, measured_duration_s, &mut samples);
         live::append_samples(self, &reconnects, &workload.list_cloud_outages(), &mut samples);
         escrow::append_samples(self, &list_coverage_times(workload), &mut samples);
         storage::append_samples(self, &mut samples);
-        samples
+        (samples, traces)
     }
 
     /// Returns the writes that the cloud held at `time_s`: those whose confirmation reached any
@@ -176,6 +180,7 @@ impl DeviceLog {
             link,
             snapshots: Vec::new(),
             restorations: Vec::new(),
+            connections: Vec::new(),
             outages: Vec::new(),
             loss_stalls: Vec::new(),
             budgets: Vec::new(),

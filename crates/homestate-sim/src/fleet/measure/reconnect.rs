@@ -3,7 +3,7 @@
 
 use homestate_core::knowledge::VersionVector;
 
-use super::{HouseholdLog, Restoration, Sample, contains_all, measure_overlap};
+use super::{DeviceLog, HouseholdLog, ReconnectTrace, Restoration, Sample, contains_all, measure_overlap};
 use crate::fleet::{link::Direction, workload::Metric};
 
 const MINIMUM_ROUND_TRIP_COUNT: f64 = 4.0;
@@ -62,12 +62,38 @@ pub fn find_reconnects(log: &HouseholdLog, measured_duration_s: f64) -> Vec<Reco
     reconnects
 }
 
+impl Reconnect<'_> {
+    /// Every phase but the first is one of the last connection that began before the reconnect ended.
+    fn trace_phases(&self, device: &DeviceLog) -> ReconnectTrace {
+        let ([start_s, end_s], start) = (self.interval, &self.restoration.snapshot);
+        let connection = device.connections.iter().rfind(|entry| (start_s..end_s).contains(&entry.times_s[0]));
+        let [dialed_s, connected_s, secured_s] = connection.map_or([start_s; 3], |connection| connection.times_s);
+        let welcomed_s = device.find_time(secured_s, |snapshot| snapshot.is_connected);
+        let uploaded_s = device.find_time(start_s, |snapshot| contains_all(&snapshot.confirmed, &start.visible));
+        let decided_s = self.last_decision_s.unwrap_or(start_s);
+        let mut previous_s = start_s;
+        let ends_s = [dialed_s, connected_s, secured_s, welcomed_s, uploaded_s, decided_s, end_s].map(|time_s| {
+            previous_s = time_s.max(previous_s).min(end_s);
+            previous_s as f32
+        });
+        ReconnectTrace {
+            start_s: start_s as f32,
+            ends_s,
+            server_index: connection.and_then(|connection| connection.server_index),
+            is_relayed: connection.is_some_and(|connection| connection.is_relayed),
+            ..ReconnectTrace::default()
+        }
+    }
+}
+
+/// Also returns the phases of each reconnect.
 pub fn append_samples(
     log: &HouseholdLog,
     reconnects: &[Reconnect],
     measured_duration_s: f64,
     samples: &mut Vec<Sample>,
-) {
+) -> Vec<ReconnectTrace> {
+    let mut traces = Vec::new();
     // The writes that an earlier reconnect's upload amplification has counted.
     let mut counted = VersionVector::default();
     for reconnect in reconnects {
@@ -94,7 +120,13 @@ pub fn append_samples(
         let download_s = device.link.get_transfer_s(Direction::Download, download_bytes);
         let metric =
             if reconnect.restoration.is_bootstrap { Metric::BootstrapExcessMs } else { Metric::ReconnectExcessMs };
-        push(create_latency(metric, end_s, upload_s + download_s));
+        let latency = create_latency(metric, end_s, upload_s + download_s);
+        push(latency);
+        traces.push(ReconnectTrace {
+            minimum_s: if end_s.is_finite() { (end_s - start_s - latency.get_value() / 1e3) as f32 } else { 0.0 },
+            byte_counts: [unique_upload_bytes as u32, download_bytes as u32],
+            ..reconnect.trace_phases(device)
+        });
         if let Some(decided_s) = reconnect.last_decision_s {
             push(create_latency(Metric::HeldDecisionExcessMs, decided_s, upload_s));
         }
@@ -111,4 +143,5 @@ pub fn append_samples(
             push(Sample::new(Metric::EmptySessionBytes, start_s, sent + received, 1.0));
         }
     }
+    traces
 }

@@ -47,7 +47,7 @@ fn create_log() -> HouseholdLog {
 
 /// Rounds to three decimals.
 fn list_values(log: &HouseholdLog, metric: Metric) -> Vec<f64> {
-    let samples = log.compute_samples(&Workload::parse(STORM).unwrap());
+    let (samples, _) = log.compute_samples(&Workload::parse(STORM).unwrap());
     samples
         .iter()
         .filter(|sample| sample.metric == metric)

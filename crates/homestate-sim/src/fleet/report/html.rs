@@ -11,7 +11,8 @@ use super::{
 };
 use crate::fleet::{
     measure::Sample,
-    results::{RunResult, ServerResult},
+    results::RunResult,
+    usage::{Source, Usage},
     workload::{Metric, Workload, format_name},
 };
 
@@ -53,12 +54,11 @@ fn build_latency_series(samples: &[Sample], metric: Metric, bucket_s: f64) -> Ve
     [("p50", 50.0), ("p99", 99.0), ("max", 100.0)].map(build_series).into()
 }
 
-fn build_cpu_series(server: &ServerResult) -> Series {
-    let get_core_count = |pair: &[[f64; 2]]| [pair[1][0], (pair[1][1] - pair[0][1]) / (pair[1][0] - pair[0][0])];
-    Series {
-        name: format!("server {}", server.index),
-        points: server.cpu_series.windows(2).map(get_core_count).collect(),
-    }
+fn build_cpu_series(usage: &Usage, duration_s: f64) -> Option<Series> {
+    let Source::Server(index) = usage.source else { return None };
+    let get_core_count = |end_s: f64| [end_s, usage.compute_cpu_s([end_s - 1.0, end_s])];
+    let points = (1..=duration_s as u32).map(|second| get_core_count(second.into())).collect();
+    Some(Series { name: format!("server {index}"), points })
 }
 
 pub fn render_page(workload: &Workload, report: &Report, result: &RunResult) -> String {
@@ -92,7 +92,9 @@ pub fn render_page(workload: &Workload, report: &Report, result: &RunResult) -> 
         let series = build_latency_series(&result.samples, metric, duration_s / BUCKET_COUNT);
         page += &render_chart(&format!("{} by start time", format_name(&metric)), series, true);
     }
-    page += &render_chart("Server CPU, in cores", result.servers.iter().map(build_cpu_series).collect(), false);
+    let cpu_series = result.usages.iter().filter_map(|usage| build_cpu_series(usage, duration_s));
+    page += &render_chart("Server CPU, in cores", cpu_series.collect(), false);
+    page.extend(report.breakdown.iter().map(|(title, table)| format!("<h2>{title}</h2>{}", render_table(table))));
 
     let mut counts = vec![["operation", "count"].map(String::from).to_vec()];
     counts.extend(report.counts.iter().map(|(name, count)| vec![name.clone(), count.to_string()]));

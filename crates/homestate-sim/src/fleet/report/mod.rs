@@ -1,5 +1,6 @@
-//! Turns the merged results of a run into `report.json`, `report.html`, `samples.csv` and a summary.
+//! Turns the merged results of a run into `report.json`, `report.html`, three CSV files and a summary.
 
+mod breakdown;
 mod chart;
 mod html;
 mod statistics;
@@ -44,6 +45,8 @@ pub struct Report {
     /// The latencies of the production devices alone, if there are light ones too.
     production_metrics: Vec<MetricSummary>,
     waves: Vec<Wave>,
+    /// Tables with their titles.
+    breakdown: Vec<(&'static str, text::Table)>,
     counts: BTreeMap<String, u64>,
     faults: Vec<FaultRecord>,
     phase_durations_s: BTreeMap<String, f64>,
@@ -73,6 +76,8 @@ pub fn write_reports(workload: &Workload, output_directory: &Path) -> Result<Rep
         ("report.json", serde_json::to_string_pretty(&report)?),
         ("report.html", html::render_page(workload, &report, &result)),
         ("samples.csv", format_samples(workload, &result.samples)),
+        ("reconnects.csv", breakdown::format_traces(&result.traces)),
+        ("usage.csv", breakdown::format_usages(&result.usages)),
     ] {
         let path = output_directory.join(name);
         fs::write(&path, content).with_context(|| format!("cannot write {}", path.display()))?;
@@ -156,6 +161,7 @@ fn build_report(workload: &Workload, result: &RunResult) -> Report {
         metrics: statistics::summarize_metrics(&result.samples),
         production_metrics: statistics::summarize_metrics(result.samples.iter().filter(is_production_latency)),
         waves: statistics::summarize_waves(workload, result),
+        breakdown: breakdown::build_tables(workload, result),
         counts: result.counts.clone(),
         faults: result.faults.clone(),
         phase_durations_s: find_longest_phases(result),

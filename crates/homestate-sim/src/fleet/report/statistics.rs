@@ -4,7 +4,8 @@ use serde::Serialize;
 
 use crate::fleet::{
     measure::{AFTER_VERIFICATION_S, Sample},
-    results::{RunResult, ServerResult},
+    results::RunResult,
+    usage::Source,
     workload::{Cohort, Criterion, Metric, Statistic, Workload},
 };
 
@@ -54,14 +55,7 @@ pub struct Wave {
     pub excess_ms: Distribution,
 }
 
-/// Interpolates the CPU seconds that a server had used at `time_s`. The result is NaN after the measured phase.
-fn interpolate_cpu_s(server: &ServerResult, time_s: f64) -> f64 {
-    let pair = server.cpu_series.windows(2).find(|pair| time_s <= pair[1][0]);
-    let Some(&[[start_s, start_cpu_s], [end_s, end_cpu_s]]) = pair else { return f64::NAN };
-    start_cpu_s + (end_cpu_s - start_cpu_s) * (time_s - start_s) / (end_s - start_s)
-}
-
-pub fn summarize_waves(workload: &Workload, RunResult { samples, servers, .. }: &RunResult) -> Vec<Wave> {
+pub fn summarize_waves(workload: &Workload, RunResult { samples, usages, .. }: &RunResult) -> Vec<Wave> {
     let summarize = |(index, cohort): (usize, &Cohort)| {
         let is_selected =
             |sample: &&Sample| sample.metric == Metric::ReconnectExcessMs && sample.cohort_index == Some(index);
@@ -72,15 +66,16 @@ pub fn summarize_waves(workload: &Workload, RunResult { samples, servers, .. }: 
         };
         let starts = find_interval(|sample| sample.start_s)?;
         let ends = find_interval(|sample| sample.start_s + sample.raw_ms.unwrap_or(0.0) / 1e3)?;
-        let [first_cpu_s, last_cpu_s] =
-            ends.map(|time_s| servers.iter().map(|server| interpolate_cpu_s(server, time_s)).sum::<f64>());
+        let servers = usages.iter().filter(|usage| matches!(usage.source, Source::Server(_)));
+        let is_recorded = ends[1] <= workload.run.measured_duration_s;
+        let cpu_s = if is_recorded { servers.map(|server| server.compute_cpu_s(ends)).sum() } else { f64::NAN };
         let count = 0.8 * reconnects.len() as f64;
         Some(Wave {
             cohort: cohort.name.clone(),
             reconnect_count: reconnects.len(),
             offered_per_s: count / (starts[1] - starts[0]),
             completed_per_s: count / (ends[1] - ends[0]),
-            server_cpu_ms_per_reconnect: (last_cpu_s - first_cpu_s) * 1e3 / count,
+            server_cpu_ms_per_reconnect: cpu_s * 1e3 / count,
             excess_ms: compute_distribution(reconnects.iter().map(|sample| sample.get_value()))?,
         })
     };

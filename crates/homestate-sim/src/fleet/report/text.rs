@@ -97,6 +97,11 @@ impl fmt::Display for Report {
         )?;
         let counts = self.counts.iter().filter(|(name, _)| !name.starts_with("checked."));
         writeln!(formatter, "counts: {}", join_pairs(counts.map(|(name, &count)| (name, count as f64))))?;
+        for (title, table) in &self.breakdown {
+            writeln!(formatter, "\n{title}")?;
+            write_table(formatter, table)?;
+        }
+        writeln!(formatter)?;
         write_table(formatter, &self.build_metrics_table())?;
         if !self.waves.is_empty() {
             write_table(formatter, &self.build_waves_table())?;

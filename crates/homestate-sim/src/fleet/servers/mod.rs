@@ -24,11 +24,13 @@ use super::{
     random::{derive_rng, draw_uniform},
     results::{RunResult, ServerBytes, ServerResult},
     schedule::{Timeline, get_virtual_origin_s, list_gauge_times, read_unix_time_s},
+    usage::{self, Readings, Source, Usage},
     workload::{FaultKind, Metric, Workload},
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(60);
+const METRICS_TIMEOUT: Duration = Duration::from_millis(900);
 const STORAGE_SAMPLE_INTERVAL_S: f64 = 10.0;
 /// The servers count as idle once they report so and use less than this many cores each.
 const IDLE_CORE_COUNT: f64 = 0.1;
@@ -40,6 +42,7 @@ pub struct ServerOptions<'a> {
     /// The `homestate` binary.
     pub program: &'a Path,
     pub output_directory: &'a Path,
+    pub machine: &'a str,
     /// The index and the cores of each server that runs on this machine.
     pub placements: Vec<(usize, Vec<usize>)>,
     pub cgroup_parent: Option<&'a Path>,
@@ -62,6 +65,7 @@ struct Server {
 
 pub struct Servers<'a> {
     workload: &'a Workload,
+    machine: &'a str,
     cluster: ClusterDirectory,
     admin: AdminClient,
     servers: Vec<Server>,
@@ -79,7 +83,7 @@ impl<'a> Servers<'a> {
     pub fn start(
         workload: &'a Workload,
         cluster: ClusterDirectory,
-        options: ServerOptions,
+        options: ServerOptions<'a>,
         clock_s: f64,
     ) -> Result<Self> {
         let mut result = RunResult::default();
@@ -131,6 +135,7 @@ impl<'a> Servers<'a> {
         let clock_offset_s = Mutex::new(get_virtual_origin_s(workload) + clock_s - read_unix_time_s());
         let servers = Self {
             workload,
+            machine: options.machine,
             admin: cluster.build_admin_client()?,
             cluster,
             servers,
@@ -230,15 +235,20 @@ impl<'a> Servers<'a> {
         timeline.sleep_until(0.0).await;
         let start_cpu_s: Vec<f64> = self.servers.iter().map(|server| server.process.read_cpu_time_s()).collect();
         let read_cpu_s = |index: usize| self.servers[index].process.read_cpu_time_s() - start_cpu_s[index];
-        let mut cpu_series = vec![Vec::new(); self.servers.len()];
-        let sample_cpu = async {
-            for second in 0..=self.workload.run.measured_duration_s as u32 {
-                timeline.sleep_until(second.into()).await;
-                cpu_series
-                    .iter_mut()
-                    .enumerate()
-                    .for_each(|(index, series)| series.push([timeline.get_time_s(), read_cpu_s(index)]));
-            }
+        let sample_usage = async {
+            let (machine, end_s) = (self.machine, self.workload.run.measured_duration_s);
+            let record_server = |server| {
+                let server: &Server = server;
+                Usage::record(machine, Source::Server(server.index), timeline, end_s, async move || {
+                    self.read_usage(server).await
+                })
+            };
+            let (mut usages, machine_usage) = tokio::join!(
+                join_all(self.servers.iter().map(record_server)),
+                Usage::record(machine, Source::Machine, timeline, end_s, async || usage::read_machine()),
+            );
+            usages.push(machine_usage);
+            self.result.lock().usages = usages;
             Ok(())
         };
         let sample_storage = async {
@@ -253,17 +263,16 @@ impl<'a> Servers<'a> {
             }
             Ok(())
         };
-        tokio::try_join!(self.run_faults(timeline), sample_cpu, sample_storage, drained)?;
+        tokio::try_join!(self.run_faults(timeline), sample_usage, sample_storage, drained)?;
         let drained_s = timeline.get_time_s();
         self.wait_until_idle().await;
         let term_count = self.count_terms().await.saturating_sub(initial_term_count);
         let mut result = self.result.lock();
-        // With several machines, one of them reports for the cluster.
-        if self.servers.iter().any(|server| server.index == 0) {
+        if self.is_reporting() {
             result.add_count("raft_terms", term_count);
         }
         result.phase_durations_s.push(("5_deferred_work".to_owned(), timeline.get_time_s() - drained_s));
-        for (index, (server, cpu_series)) in self.servers.iter().zip(cpu_series).enumerate() {
+        for (index, server) in self.servers.iter().enumerate() {
             let (cpu_s, peak_resident_bytes) = (read_cpu_s(index), server.process.take_peak_resident_bytes());
             // With a cgroup the kernel enforces the limit, and RSS includes pages that other processes are charged for.
             if !server.process.has_memory_limit() && peak_resident_bytes > get_memory_limit_bytes(self.workload) {
@@ -273,14 +282,29 @@ impl<'a> Servers<'a> {
                     server.index
                 ));
             }
-            result.servers.push(ServerResult { index: server.index, cpu_s, peak_resident_bytes, cpu_series });
+            result.servers.push(ServerResult { index: server.index, cpu_s, peak_resident_bytes });
         }
         Ok(())
     }
 
+    /// A server that is stopped or too busy to answer has no metrics.
+    async fn read_usage(&self, server: &Server) -> Readings {
+        let mut readings = server.process.get_pid().map(usage::read_process).unwrap_or_default();
+        if let Ok(Ok(text)) = tokio::time::timeout(METRICS_TIMEOUT, self.admin.get_metrics(server.id)).await {
+            readings.extend(usage::parse_metrics(&text));
+        }
+        readings
+    }
+
+    /// With several machines, one of them reports for the cluster.
+    fn is_reporting(&self) -> bool {
+        self.servers.iter().any(|server| server.index == 0)
+    }
+
     /// Returns the sum of the shards' Raft terms. Each leader change adds at least 1.
     async fn count_terms(&self) -> u64 {
-        let statuses = join_all(self.cluster.get_nodes().iter().map(|node| self.admin.get_node_status(node.id))).await;
+        let nodes = self.cluster.get_nodes().iter().filter(|_| self.is_reporting());
+        let statuses = join_all(nodes.map(|node| self.admin.get_node_status(node.id))).await;
         let mut terms = BTreeMap::<_, u64>::new();
         for replica in statuses.into_iter().flatten().flat_map(|status| status.replicas) {
             terms.entry(replica.shard).and_modify(|term| *term = replica.term.max(*term)).or_insert(replica.term);

@@ -82,6 +82,10 @@ impl ServerProcess {
         Ok(())
     }
 
+    pub fn get_pid(&self) -> Option<u32> {
+        self.state.lock().get_pid()
+    }
+
     pub fn has_memory_limit(&self) -> bool {
         self.options.cgroup.is_some()
     }

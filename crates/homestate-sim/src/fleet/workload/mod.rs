@@ -90,7 +90,7 @@ pub struct Servers {
     pub replication_factor: usize,
     #[serde(default)]
     pub round_trip_ms: f64,
-    /// On one machine, all servers run on the same this many cores, each with `cores_each` threads.
+    /// The servers of each machine run on the same this many cores, each with `cores_each` threads.
     pub shared_core_count: Option<usize>,
     /// The `admission` table of each server's configuration.
     #[serde(default)]

@@ -263,6 +263,8 @@ impl Worker<'_> {
     async fn run_setup(&mut self, plans: Vec<HouseholdPlan>) -> Result<()> {
         let (context, concurrency) = (self.context.clone(), 2 * self.thread_count);
         let workload = &context.workload;
+        // On several machines the servers start with the workers.
+        context.admin.wait_until_healthy(Duration::from_secs_f64(workload.run.setup_timeout_s)).await?;
         // They enroll before the servers' clocks advance, which would expire their invites.
         let (light_plans, plans): (Vec<_>, Vec<_>) = plans.into_iter().partition(|plan| plan.is_light);
         if !light_plans.is_empty() {

@@ -3,7 +3,7 @@
 //! A request for many nodes is flooded from peer to peer, and each report returns along its path, so that it opens no
 //! connection.
 
-use std::collections::{BTreeMap, btree_map::Entry};
+use std::collections::{BTreeMap, VecDeque, btree_map::Entry};
 
 use super::{
     Message, Node, Reply, RequestId, context::Context, dead_nodes::DeadNodes, replica::Replica,
@@ -12,13 +12,18 @@ use super::{
 use crate::{ClusterStatus, NodeId, NodeReport, ReplicaId, ReplicaRole, ReplicaStatus, ShardId};
 
 const COLLECTION_TIMEOUT_MS: u64 = 1_000;
+/// A copy of a flooded request that arrives after its nonce is forgotten is flooded again, which delays further copies. So
+/// this must exceed any time that a message spends in queues.
+const NONCE_LIFETIME_MS: u64 = 600_000;
 const MAX_DIRECT_REQUEST_COUNT: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Collections {
     own: Vec<Collection>,
-    /// By nonce of a flooded request: the node from which it first arrived, and when that is forgotten.
+    /// By nonce of a flooded request: the node from which it first arrived, and when its collection has ended.
     routes: BTreeMap<u64, (NodeId, u64)>,
+    /// The keys of `routes`, the oldest first.
+    nonces: VecDeque<u64>,
     /// The sender and the nonce of each request that the next tick answers.
     deferred_requests: Vec<(NodeId, u64)>,
 }
@@ -105,7 +110,10 @@ impl Collections {
             if collection.reports.len() + MAX_DIRECT_REQUEST_COUNT >= context.map.nodes.len() {
                 self.advance_collections(dead_nodes, context);
             }
-        } else if let Some(&(parent, _)) = routes.get(&nonce).filter(|(parent, _)| *parent != context.node) {
+        } else if let Some(&(parent, deadline_ms)) = routes.get(&nonce)
+            && parent != context.node
+            && context.last_tick_ms < deadline_ms
+        {
             context.send(parent, Message::Report { nonce, report });
         }
     }
@@ -113,7 +121,9 @@ impl Collections {
     /// A node that the failure detector already knows to be unreachable is not waited for.
     pub fn advance_collections(&mut self, dead_nodes: &mut DeadNodes, context: &mut Context) {
         let now_ms = context.last_tick_ms;
-        self.routes.retain(|_, (_, expiry_ms)| now_ms < *expiry_ms);
+        while let Some(nonce) = self.nonces.pop_front_if(|nonce| now_ms >= self.routes[nonce].1 + NONCE_LIFETIME_MS) {
+            self.routes.remove(&nonce);
+        }
         self.own.retain_mut(|collection| {
             let (now_ms, map) = (context.get_now_ms(), context.map.clone());
             let nodes: Vec<_> =
@@ -166,6 +176,7 @@ impl Node {
         if !nodes.is_empty() {
             let Entry::Vacant(route) = self.collections.routes.entry(nonce) else { return };
             route.insert((from, self.context.get_now_ms() + COLLECTION_TIMEOUT_MS));
+            self.collections.nonces.push_back(nonce);
             for peer in self.context.peers.list_monitored().into_iter().filter(|peer| *peer != from) {
                 self.context.send(peer, Message::ReportRequest { nonce, nodes: nodes.to_vec() });
             }

@@ -62,6 +62,18 @@ fn status_of_a_large_cluster_is_complete_and_needs_no_new_connection() {
 }
 
 #[test]
+fn status_request_is_flooded_once_even_if_its_copies_are_delayed_for_seconds() {
+    let mut world = World::start(1, 24, 48, Options::default());
+    world.network.node_delays_ms.extend((1..=24).map(|node| (node, 1_500)));
+    world.submit_request(1, Request::GetClusterStatus);
+    world.run_for(15_000);
+    world.captured = Some(Vec::new());
+    world.run_for(3_000);
+    let is_collection = |message: &Message| matches!(message, Message::ReportRequest { .. } | Message::Report { .. });
+    assert_eq!(world.captured.unwrap().iter().filter(|(_, _, message)| is_collection(message)).count(), 0);
+}
+
+#[test]
 fn lookup_that_gets_no_reply_asks_few_nodes() {
     let mut world = World::start(1, 60, 60, Options::default());
     let shard = (0..60).find(|shard| world.get_replica(1, *shard).is_none()).unwrap();

@@ -238,7 +238,7 @@ impl Worker<'_> {
             run_jobs(households, self.thread_count, |household| household.verify()).await.context("verification")?;
         results.into_iter().for_each(|result| self.result.merge(result));
         if !self.light_households.is_empty() {
-            let topology = Arc::new(Topology::fetch(&context).await?);
+            let topology = Arc::new(Topology::wait_for_leaders(&context).await?);
             let (households, concurrency) = (std::mem::take(&mut self.light_households), self.get_light_concurrency());
             let results = run_jobs(households, concurrency, |household| household.verify(topology.clone())).await;
             results.context("verification")?.into_iter().for_each(|result| self.result.merge(result));
@@ -263,15 +263,12 @@ impl Worker<'_> {
     async fn run_setup(&mut self, plans: Vec<HouseholdPlan>) -> Result<()> {
         let (context, concurrency) = (self.context.clone(), 2 * self.thread_count);
         let workload = &context.workload;
-        // On several machines the servers start with the workers.
-        context.admin.wait_until_healthy(Duration::from_secs_f64(workload.run.setup_timeout_s)).await?;
         // They enroll before the servers' clocks advance, which would expire their invites.
         let (light_plans, plans): (Vec<_>, Vec<_>) = plans.into_iter().partition(|plan| plan.is_light);
-        if !light_plans.is_empty() {
-            let topology = Arc::new(Topology::fetch(&context).await?);
-            let create = |plan| LightHousehold::create(context.clone(), topology.clone(), plan);
-            self.light_households = run_jobs(light_plans, self.get_light_concurrency(), create).await?;
-        }
+        // On several machines the servers start with the workers.
+        let topology = Arc::new(Topology::wait_for_leaders(&context).await?);
+        let create = |plan| LightHousehold::create(context.clone(), topology.clone(), plan);
+        self.light_households = run_jobs(light_plans, self.get_light_concurrency(), create).await?;
         self.households = run_jobs(plans, concurrency, |plan| Household::create(context.clone(), plan)).await?;
         // The busiest households start first, so that none finishes a step long after the others.
         self.households.sort_by(|left, right| right.plan.rate_multiplier.total_cmp(&left.plan.rate_multiplier));

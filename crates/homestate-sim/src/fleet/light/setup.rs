@@ -2,9 +2,9 @@
 //!
 //! Devices synchronize with the cloud only when an outage begins and at 0 s, and act only while they are offline.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
 use futures::future::try_join_all;
 use homestate::{
     ConnectionPhase, HouseholdId, Role,
@@ -15,6 +15,7 @@ use homestate_net::{
     Connector, Credentials, DeviceKey, Invite,
     enrollment::{self, Refusal, derive_device_id},
 };
+use homestate_server::launcher::SHARDS_PER_NODE;
 use parking_lot::Mutex;
 use rand::Rng as _;
 use serde::{Deserialize, Serialize};
@@ -30,6 +31,8 @@ use crate::fleet::{
 };
 
 const MAX_ENROLLMENT_ATTEMPT_COUNT: usize = 100;
+const MAX_TOPOLOGY_ATTEMPT_COUNT: usize = 60;
+const TOPOLOGY_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 /// Where each shard is, so that no request of setup or verification is forwarded or sent in vain.
 pub struct Topology {
@@ -52,8 +55,19 @@ struct Enrollment {
 }
 
 impl Topology {
-    pub async fn fetch(context: &Context) -> Result<Self> {
-        let shard_count = context.admin.get_cluster_status().await?.shard_count;
+    /// Asks each node and not for the cluster's status, which every worker would make all nodes collect.
+    pub async fn wait_for_leaders(context: &Context) -> Result<Self> {
+        for _ in 1..MAX_TOPOLOGY_ATTEMPT_COUNT {
+            match Self::fetch(context).await {
+                Ok(topology) => return Ok(topology),
+                Err(_) => tokio::time::sleep(TOPOLOGY_RETRY_DELAY).await,
+            }
+        }
+        Self::fetch(context).await
+    }
+
+    async fn fetch(context: &Context) -> Result<Self> {
+        let shard_count = SHARDS_PER_NODE * context.node_ids.len() as u32;
         let statuses = try_join_all(context.node_ids.iter().map(|&node| context.admin.get_node_status(node))).await?;
         let mut replicas = BTreeMap::<_, Vec<_>>::new();
         for (index, status) in statuses.iter().enumerate() {
@@ -67,6 +81,7 @@ impl Topology {
         let list_servers = |shard| {
             let mut servers = replicas.remove(&shard).with_context(|| format!("shard {shard} has no replica"))?;
             servers.sort_unstable();
+            ensure!(!servers[0].0, "shard {shard} has no leader");
             Ok(servers.into_iter().map(|(_, index)| index).collect())
         };
         Ok(Self { shards: (0..shard_count).map(list_servers).collect::<Result<_>>()? })

@@ -188,7 +188,10 @@ impl<'a> Servers<'a> {
                 self.start_server(server)?;
             }
         }
-        self.wait_until_healthy().await?;
+        // On several machines the clock decides when the run starts.
+        if self.servers.len() == self.cluster.get_nodes().len() {
+            self.wait_until_healthy().await?;
+        }
         self.wait_until_idle().await;
         for server in &self.servers {
             if self.workload.run.cold_start {

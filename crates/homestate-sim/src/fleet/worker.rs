@@ -234,15 +234,17 @@ impl Worker<'_> {
         self.sample_storage();
         self.households.clear();
         let verify_start = Instant::now();
-        let results =
-            run_jobs(households, self.thread_count, |household| household.verify()).await.context("verification")?;
-        results.into_iter().for_each(|result| self.result.merge(result));
         if !self.light_households.is_empty() {
-            let topology = Arc::new(Topology::wait_for_leaders(&context).await?);
+            // The samples of a run whose cluster has not recovered show why.
+            let topology = Topology::wait_for_leaders(&context).await.map(Arc::new);
+            let topology = topology.map_err(|error| self.result.errors.push(format!("verification: {error:#}"))).ok();
             let (households, concurrency) = (std::mem::take(&mut self.light_households), self.get_light_concurrency());
             let results = run_jobs(households, concurrency, |household| household.verify(topology.clone())).await;
             results.context("verification")?.into_iter().for_each(|result| self.result.merge(result));
         }
+        let results =
+            run_jobs(households, self.thread_count, |household| household.verify()).await.context("verification")?;
+        results.into_iter().for_each(|result| self.result.merge(result));
         self.record_phase("6_verify", verify_start);
         Ok(())
     }

@@ -2,7 +2,11 @@
 //!
 //! Devices synchronize with the cloud only when an outage begins and at 0 s, and act only while they are offline.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context as _, Result, ensure};
 use futures::future::try_join_all;
@@ -31,7 +35,7 @@ use crate::fleet::{
 };
 
 const MAX_ENROLLMENT_ATTEMPT_COUNT: usize = 100;
-const MAX_TOPOLOGY_ATTEMPT_COUNT: usize = 60;
+const TOPOLOGY_TIMEOUT: Duration = Duration::from_secs(45);
 const TOPOLOGY_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 /// Where each shard is, so that no request of setup or verification is forwarded or sent in vain.
@@ -57,7 +61,8 @@ struct Enrollment {
 impl Topology {
     /// Asks each node and not for the cluster's status, which every worker would make all nodes collect.
     pub async fn wait_for_leaders(context: &Context) -> Result<Self> {
-        for _ in 1..MAX_TOPOLOGY_ATTEMPT_COUNT {
+        let start_time = Instant::now();
+        while start_time.elapsed() < TOPOLOGY_TIMEOUT {
             match Self::fetch(context).await {
                 Ok(topology) => return Ok(topology),
                 Err(_) => tokio::time::sleep(TOPOLOGY_RETRY_DELAY).await,

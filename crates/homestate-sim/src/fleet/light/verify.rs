@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context as _, Result};
+use anyhow::{Result, anyhow};
 use homestate_core::Version;
 use homestate_server::admin::ReplicaDigest;
 
@@ -89,17 +89,21 @@ impl Model {
 }
 
 impl LightHousehold {
-    pub async fn verify(self: Arc<Self>, topology: Arc<Topology>) -> Result<RunResult> {
+    /// If the servers do not answer, the household counts as unverified, but still has its samples.
+    pub async fn verify(self: Arc<Self>, topology: Option<Arc<Topology>>) -> Result<RunResult> {
         self.shutdown.cancel();
         let (workload, id) = (&self.context.workload, self.state.lock().model.household);
-        let replicas = fetch_replicas(&self.context, id, &topology.shards[id.shard as usize]).await;
-        let replicas = replicas.with_context(|| format!("light household {id}"))?;
+        let fetched = match topology {
+            Some(topology) => fetch_replicas(&self.context, id, &topology.shards[id.shard as usize]).await,
+            None => Err(anyhow!("the replicas' servers are unknown")),
+        };
+        let (replicas, is_fetched) = (fetched.as_deref().unwrap_or_default(), fetched.is_ok());
 
         let State { model, logs, saves, .. } = &mut *self.state.lock();
-        for _ in replicas.len()..workload.servers.replication_factor {
+        for _ in (replicas.len()..workload.servers.replication_factor).filter(|_| is_fetched) {
             model.record_divergence(format!("only {} servers have a replica", replicas.len()));
         }
-        model.check_replicas(workload, &replicas);
+        model.check_replicas(workload, replicas);
         model.check_decisions(workload);
         let mut result = std::mem::take(&mut *model.result);
         result.add_count("writes", model.writes.len() as u64);
@@ -109,6 +113,10 @@ impl LightHousehold {
         let links = self.devices.iter().map(|device| &*device.link);
         let server_indexes: Vec<usize> = replicas.iter().map(|(index, _)| *index).collect();
         build_samples(&self.context, &self.plan, log, links, &server_indexes, &mut result)?;
+        if let Err(error) = fetched {
+            result.errors.push(format!("verification of a light household: {error:#}"));
+            result.verified_household_count = 0;
+        }
         Ok(result)
     }
 }

@@ -7,3 +7,76 @@ The only run of 300,000 devices was limited by its one machine ([light-devices.m
 **do a million devices return within two minutes, across three regions 30 to 80 ms apart, while one region is lost at the
 peak and a surviving node then restarts?** The targets are no violation, no online gate wait over 2 s, and held decisions
 within 3 s at p99. The machines' descriptor limit and the CPU cost of their network decide how many are needed.
+
+## The machines
+
+AMD EPYC VMs with 4 GiB for each core, whose speeds differ by up to a factor of 2, with up to 47% steal time.
+
+- A process may have 20,000 descriptors, so a server holds 10,780 connections, and a million devices need 216 servers to
+  survive a region's loss. Such small servers share few disk syncs and packets among their requests.
+- All traffic passes a tunnel with one thread, which saturates at about 28,000 sent packets a second and then queues for
+  seconds. With its helper it takes about 60 µs of CPU time for each, which the tables count as "other programs".
+- The regions are 30, 55 and 80 ms apart, and devices have the same distance to each. The lost region is the one with the two
+  short links. It is cut off without a reset from 60 s to 136 s, and one machine of another region restarts its servers at 90 s.
+
+## The first table
+
+`storm-million.toml` at a0a3a3f6, which has 0.4.0's data path, once: 1,050,000 devices, 108 two-core machines for the servers
+and 56 for the devices. **The answer was no.** The runner lagged by 42 ms at p99, and restarted 34 servers up to 40 s into the run.
+
+| Time from the first link's return | s |
+|---|---|
+| Until the last reconnect had ended | Never: 3% were unfinished at the end, and over 1% after the drain |
+| Limit: the last link's return, four round trips and its bytes | 122 |
+| Limit: a handshake (0.3 ms), and copies, validation and writes of 13 KB for each device, on 216 cores | 1.75 |
+| The servers' measured CPU time on 216 cores | 20.4 |
+
+| Phase | 50% of devices, s | 90%, s | Last, s | One reconnect: p50, ms | p90 | p99 |
+|---|---|---|---|---|---|---|
+| The link returns | 59.9 | 106 | 120 | | | |
+| Failed attempts and backoff | 60.7 | 108 | 239 | 0 | 1,008 | 106,561 |
+| TCP | 60.7 | 108 | 239 | 52 | 123 | 206 |
+| Admission and TLS | 60.9 | 108 | 239 | 58 | 308 | 2,704 |
+| Hello | 61.2 | 109 | never | 118 | 454 | never |
+| Upload | 61.4 | 109 | never | 31 | 303 | 5,693 |
+| Decisions | 61.6 | 110 | never | 0 | 207 | 3,682 |
+| Download | 61.7 | 110 | never | 0 | 34 | 2,997 |
+| All | | | | 431 | 4,697 | never |
+| The link's minimum | | | | 204 | 526 | 969 |
+
+More than half of the machines had a device that never finished, so their 50%, 90% and last are all "never".
+
+| Until 90%, % of the cores | Computing | Kernel | Tunnel and interrupts | Disk wait | Stolen | Idle |
+|---|---|---|---|---|---|---|
+| Servers' machines, the lost ones included | 12.0 | 7.9 | 27.5 | 0.8 | 8.7 | 43.3 |
+| The busiest | 25.8 | 17.3 | 34.2 | 0.1 | 21.1 | 1.4 |
+| Devices' machines | 16.9 | 6.5 | 22.2 | 0 | 4.1 | 50.3 |
+
+A reconnect cost the servers 4.4 ms of CPU time, and waited 110 ms for admission before TLS, 169 ms for that of bulk work, and
+173 ms for its 1.7 Raft rounds.
+
+| Links that returned from | Reconnect excess p50, p99, ms | Gate excess p50, p99, ms | The servers' packets for each reconnect |
+|---|---|---|---|
+| 40 to 45 s, no fault | 31, 582 | 40, 165 | 45 |
+| 75 to 80 s, region lost | 236, 13,534 | 122, 20,568 | 88 |
+| 120 to 125 s | 3,089, never | 222, never | 142 |
+
+The gate's 20 s are the runner's: its light devices did not replace a silent connection. Production devices had 3.6 s at p99.
+
+**Why the last were last: they waited for others.** They had no more bytes than the mean, and no machine had over 10% of them.
+The surviving machines saturated at about 115 s, mostly with packets. When the region returned, most shards lost their leaders,
+and regained them only 130 s later, after the devices had stopped. The devices made 13.7 million connections.
+
+The run counted 90,785 violations, nearly all without a recorded kind. Of the 50 recorded findings, 49 were undecided actions
+and stale devices, and one was a decision that no device had yet downloaded. The report now counts every kind.
+
+## Two attempts before it
+
+Both had the same servers on 24 eight-core machines.
+
+1. **Status requests stalled half of the shards, with no device connected.** 112 workers asked for the cluster's status, which is
+   flooded from peer to peer. A node forgot a request after 1 s, so a copy that arrived later was flooded again, and delayed further
+   copies. A node now remembers it for 10 minutes.
+2. **Congestion collapse.** The tunnels saturated at 25 s, with 44% of the cores idle. Without any fault, the failure detector's 350 ms
+   caused 3,487 elections in a minute. Each restarted its shard's sessions, up to 22,000 a second, and a third of all sessions
+   became relayed. 25 s after the region's loss 7 of 1,728 shards had a leader. The most connections were 25,000 on a machine.

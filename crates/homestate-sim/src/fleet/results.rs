@@ -14,6 +14,8 @@ use super::{
 const FORMAT_VERSION: u8 = 2;
 const EXTENSION: &str = "result";
 const MAX_MESSAGE_COUNT: usize = 50;
+/// Of messages that differ only in their numbers, so that a frequent kind hides no rare one.
+const MAX_SIMILAR_MESSAGE_COUNT: usize = 3;
 
 /// The measurements of one process, or the sum of several.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -142,8 +144,16 @@ pub fn is_result_file(path: &Path) -> bool {
 }
 
 fn merge_messages(messages: &mut Vec<String>, others: Vec<String>) {
+    let list_words = |message: &str| {
+        let words = message.split(' ').filter(|word| !word.contains(|character: char| character.is_ascii_digit()));
+        String::from_iter(words)
+    };
     for message in others {
-        if messages.len() < MAX_MESSAGE_COUNT && !messages.contains(&message) {
+        let words = list_words(&message);
+        if messages.len() < MAX_MESSAGE_COUNT
+            && !messages.contains(&message)
+            && messages.iter().filter(|known| list_words(known) == words).count() < MAX_SIMILAR_MESSAGE_COUNT
+        {
             messages.push(message);
         }
     }

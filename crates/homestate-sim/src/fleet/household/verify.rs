@@ -107,6 +107,9 @@ impl Household {
         result.pass.unjustified_refusal_count += report.unjustified_refusal_count;
         result.pass.undecided_action_count += report.undecided_action_count;
         result.pass.divergent_replica_count += report.divergent_replica_count;
+        for (category, count) in &report.counts_by_category {
+            result.add_count(&format!("findings.{}", format_name(category)), *count);
+        }
         let findings = report.findings.iter().take(3);
         result.findings.extend(
             findings.map(|finding| {

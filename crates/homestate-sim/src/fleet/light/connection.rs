@@ -1,5 +1,6 @@
 //! The connections of a light device. Every decision is that of the core's [`Session`] or of
-//! [`homestate::connection_policy`]. It hedges a dial, but opens no second connection beside an established one.
+//! [`homestate::connection_policy`]. A hedge replaces a silent connection after its TLS handshake, and not only after
+//! its welcome.
 
 use std::{
     sync::{
@@ -32,6 +33,7 @@ use crate::fleet::{link::LinkStream, measure::ConnectionLog};
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The interval of the pings of a device in the background.
 const BACKGROUND_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(25 * 60);
+const MAX_HEDGE_COUNT: usize = 2;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(60);
 
 type InputRecorder = Box<dyn FnMut(&[u8]) + Send>;
@@ -81,11 +83,14 @@ impl LightHousehold {
     /// Connects again after each failure, until `goal` is reached. Fails if no retry can succeed.
     pub(super) async fn run_connections(self: &Arc<Self>, device: &LightDevice, goal: Goal) -> Result<()> {
         let mut backoff = Backoff::new(Options::default().max_backoff);
+        let mut has_synchronized = false;
         loop {
             let error = match Box::pin(self.connect_any_node(device, &mut backoff)).await {
                 Ok(mut connection) => {
                     let result = Box::pin(self.run_sessions(device, &mut connection, goal, &mut backoff)).await;
-                    self.record_snapshot(&mut self.state.lock(), device, ConnectionPhase::Offline);
+                    let state = &mut *self.state.lock();
+                    has_synchronized |= state.progress[device.index].0 == ConnectionPhase::Synced;
+                    self.record_snapshot(state, device, ConnectionPhase::Offline);
                     let Err(error) = result else { return Ok(()) };
                     device.route.lock().record_failed_session(&connection.address);
                     error
@@ -101,8 +106,31 @@ impl LightHousehold {
                 Error::Closed(_) => "light.retries.closed",
                 _ => "light.retries.connection",
             });
+            let idle_delay = backoff.draw_background_delay(&SystemRandom);
             sleep(backoff.take_delay(&error, &SystemRandom)).await;
+            if has_synchronized {
+                self.wait_while_idle(device, idle_delay).await;
+            }
         }
+    }
+
+    fn has_held_action(&self, device: &LightDevice) -> bool {
+        let actions = &self.state.lock().model.actions;
+        actions.iter().any(|action| action.plan.device_index == device.index && action.decided_s.is_none())
+    }
+
+    /// Returns after `delay`, or once the device has something to send.
+    async fn wait_while_idle(&self, device: &LightDevice, delay: Duration) {
+        let is_confirmed = || {
+            let replica = &self.state.lock().model.devices[device.index];
+            replica.visible == replica.confirmed
+        };
+        let wait_for_work = async {
+            while is_confirmed() && !self.has_held_action(device) {
+                device.changed.notified().await;
+            }
+        };
+        let _ = timeout(delay, wait_for_work).await;
     }
 
     /// Sets `has_answered` at the node's first byte.
@@ -147,10 +175,7 @@ impl LightHousehold {
     }
 
     async fn connect_any_node(&self, device: &LightDevice, backoff: &mut Backoff) -> Result<Connection> {
-        let is_held = |action: &super::actions::ActionEntry| {
-            action.plan.device_index == device.index && action.decided_s.is_none()
-        };
-        let is_urgent = device.is_foreground || self.state.lock().model.actions.iter().any(is_held);
+        let is_urgent = device.is_foreground || self.has_held_action(device);
         let priority = if is_urgent { Priority::Foreground } else { Priority::Background };
         let mut plan = DialPlan::new(device.route.lock().list_addresses(self.plan.index + device.index), priority);
         let (mut attempts, mut last_error) = (FuturesUnordered::new(), build_error("", "no node has an address"));
@@ -202,7 +227,7 @@ impl LightHousehold {
         backoff: &mut Backoff,
     ) -> Result<()> {
         let mut driver = SessionDriver::new(self, device, connection.round_trip);
-        let result = driver.run(connection, goal).await;
+        let result = driver.run(connection, goal, backoff).await;
         let has_made_progress = driver.session.get_statistics().has_made_progress;
         let has_awaited_request = !driver.submissions.is_empty();
         let outcome = SessionResult { has_made_progress, duration: driver.start_time.elapsed(), has_awaited_request };
@@ -234,11 +259,14 @@ impl<'a> SessionDriver<'a> {
         }
     }
 
-    async fn run(&mut self, connection: &mut Connection, goal: Goal) -> Result<()> {
-        let mut incoming = None;
+    async fn run(&mut self, connection: &mut Connection, goal: Goal, backoff: &Backoff) -> Result<()> {
+        let (mut incoming, mut hedges, mut hedge_count) = (None, FuturesUnordered::new(), 0);
         loop {
             if incoming.take_if(|message| matches!(message, Message::Restart)).is_some() {
                 self.household.add_count("light.session_restarts");
+                if self.phase == ConnectionPhase::Synced {
+                    self.household.wait_while_idle(self.device, backoff.draw_background_delay(&SystemRandom)).await;
+                }
                 *self = Self::new(self.household, self.device, connection.round_trip);
                 connection.framed.queue(&Message::Restart).map_err(|error| build_error(&connection.address, error))?;
             }
@@ -251,18 +279,52 @@ impl<'a> SessionDriver<'a> {
                 biased;
                 result = receive_message(&mut connection.framed) => {
                     incoming = Some(result.map_err(|error| build_error(&connection.address, error))?);
+                    hedges.clear();
+                }
+                Some(result) = hedges.next() => {
+                    let Ok(replacement) = result else { continue };
+                    self.replace_connection(connection, replacement);
+                    hedges.clear();
                 }
                 () = self.device.changed.notified() => {}
                 () = sleep_until(deadline) => {
                     self.liveness.acknowledge_timeout(Instant::now());
                     match action {
                         TimeoutAction::Probe => _ = self.session.send_ping(),
-                        TimeoutAction::Hedge => self.household.add_count("light.omitted_hedges"),
+                        TimeoutAction::Hedge => {
+                            if hedges.len() >= MAX_HEDGE_COUNT {
+                                hedges.clear();
+                            }
+                            hedges.push(Box::pin(self.start_hedge(&connection.address, hedge_count)));
+                            hedge_count += 1;
+                        }
                         TimeoutAction::Abandon => return Err(build_error(&connection.address, "the node is silent")),
                     }
                 }
             }
         }
+    }
+
+    /// Dials the other nodes in turn.
+    fn start_hedge(
+        &self,
+        active_address: &str,
+        hedge_count: usize,
+    ) -> impl Future<Output = Result<Connection, (Error, DialFailure)>> + use<'a> {
+        let (household, device) = (self.household, self.device);
+        household.add_count("light.hedges");
+        let mut addresses = device.route.lock().list_addresses(household.plan.index + device.index);
+        addresses.sort_by_key(|address| (address == active_address, self.leader_hint.as_ref() == Some(address)));
+        let is_idle = self.phase == ConnectionPhase::Synced && self.submissions.is_empty();
+        let priority = if is_idle { Priority::Background } else { self.liveness.priority };
+        household.connect_node(device, addresses.swap_remove(hedge_count % addresses.len()), priority, Arc::default())
+    }
+
+    fn replace_connection(&mut self, connection: &mut Connection, replacement: Connection) {
+        self.device.route.lock().record_failed_session(&connection.address);
+        *connection = replacement;
+        let replaced = std::mem::replace(self, Self::new(self.household, self.device, connection.round_trip));
+        self.liveness.inherit_delays(&replaced.liveness, Instant::now());
     }
 
     fn run_step(&mut self, connection: &mut Connection, incoming: Option<Message>) -> Result<()> {

@@ -143,6 +143,8 @@ impl Model {
 
     pub fn record_violation(&mut self, message: String) {
         self.result.pass.promise_violation_count += 1;
+        let words = message.split(' ').filter(|word| word.chars().all(|character| character.is_ascii_lowercase()));
+        self.result.add_count(&format!("findings.light.{}", Vec::from_iter(words).join("_")), 1);
         self.add_finding(message);
     }
 

@@ -12,7 +12,7 @@ use super::{
 };
 use crate::fleet::{
     household::{build_samples, fetch_replicas},
-    measure::{ActionLog, HouseholdLog, LedgerWrite, READ_BYTES},
+    measure::{ActionLog, DeviceLog, HouseholdLog, LedgerWrite, READ_BYTES},
     results::RunResult,
     workload::{Authority, Workload},
 };
@@ -108,8 +108,11 @@ impl LightHousehold {
         let mut result = std::mem::take(&mut *model.result);
         result.add_count("writes", model.writes.len() as u64);
         result.add_count("light.devices", self.devices.len() as u64);
-        let log =
-            HouseholdLog { devices: std::mem::take(logs), saves: std::mem::take(saves), ..model.build_log(workload) };
+        let log = HouseholdLog {
+            devices: logs.iter_mut().map(|log| std::mem::replace(log, DeviceLog::new(log.kind, log.link))).collect(),
+            saves: std::mem::take(saves),
+            ..model.build_log(workload)
+        };
         let links = self.devices.iter().map(|device| &*device.link);
         let server_indexes: Vec<usize> = replicas.iter().map(|(index, _)| *index).collect();
         build_samples(&self.context, &self.plan, log, links, &server_indexes, &mut result)?;

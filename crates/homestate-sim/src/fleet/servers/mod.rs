@@ -31,6 +31,7 @@ use super::{
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(60);
 const METRICS_TIMEOUT: Duration = Duration::from_millis(900);
+const STARTUP_DURATION: Duration = Duration::from_secs(5);
 const STORAGE_SAMPLE_INTERVAL_S: f64 = 10.0;
 /// The servers count as idle once they report so and use less than this many cores each.
 const IDLE_CORE_COUNT: f64 = 0.1;
@@ -176,7 +177,11 @@ impl<'a> Servers<'a> {
 
     /// Ends setup: lets its deferred work finish, and restarts cold if the workload asks for it.
     pub async fn prepare_measurement(&self) -> Result<()> {
-        self.wait_until_idle().await;
+        // On several machines the clock decides when the servers restart and when the run starts.
+        let has_all_servers = self.servers.len() == self.cluster.get_nodes().len();
+        if has_all_servers {
+            self.wait_until_idle().await;
+        }
         self.record_storage(f64::NEG_INFINITY).await?;
         if self.workload.run.cold_start {
             self.stop(libc::SIGTERM).await?;
@@ -188,11 +193,12 @@ impl<'a> Servers<'a> {
                 self.start_server(server)?;
             }
         }
-        // On several machines the clock decides when the run starts.
-        if self.servers.len() == self.cluster.get_nodes().len() {
+        if has_all_servers {
             self.wait_until_healthy().await?;
+            self.wait_until_idle().await;
+        } else {
+            sleep(STARTUP_DURATION).await;
         }
-        self.wait_until_idle().await;
         for server in &self.servers {
             if self.workload.run.cold_start {
                 // Startup may have read household files.

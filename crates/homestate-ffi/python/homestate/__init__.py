@@ -3,6 +3,7 @@
 Reads and writes are local and work offline. An action runs only if what it read is still current.
 """
 
+from ._async import AsyncDevice, AsyncPlan, AsyncScope
 from ._device import Device, Plan, Scope, Transaction
 from ._effects import Effect, EffectResult
 from ._errors import (
@@ -46,5 +47,5 @@ __all__ = [
     "InvalidInputError", "Item", "ItemList", "ItemVersion", "JsonText", "LockedError", "NotFoundError", "Outcome",
     "PermissionDeniedError", "Plan", "QuotaExceededError", "ResetError", "Spend", "Status", "SyncOutcome", "SyncReport",
     "GroupStatus", "PendingApproval", "Scope", "ScopeInfo", "Transaction", "UnavailableError", "Verification",
-    "SearchHits",
+    "AsyncDevice", "AsyncPlan", "AsyncScope", "SearchHits",
 ]  # fmt: skip

@@ -132,10 +132,13 @@ class Scope:
         yield transaction
         translate_errors(self._scope.save_transaction)([_build_write(*write) for write in transaction._writes])
 
-    @translate_errors
     def watch(self, source: str | ItemList = "", *, timeout_s: float | None = None) -> Iterator[Item]:
+        return (item for item in self._poll_source(source, timeout_s) if item is not None)
+
+    @translate_errors
+    def _poll_source(self, source: str | ItemList, timeout_s: float | None) -> Iterator[Item | None]:
         token = self._scope.get_change_token(source) if isinstance(source, str) else source.token
-        return self._device._iterate_changes(token, timeout_s, self.get)
+        return self._device._poll_changes(token, timeout_s, self.get)
 
 
 class Plan:
@@ -289,16 +292,22 @@ class Device:
         """Saves every line of a JSON Lines file in UTF-8 or UTF-16, or none if one is invalid. Returns their number."""
         return self._device.import_file(os.fspath(path))
 
-    @translate_errors
     def watch(self, source: str | ItemList = "", *, timeout_s: float | None = None) -> Iterator[Item]:
         """Yields each item that changes under a prefix from now on, or after a list or its saved token.
 
         The iteration ends when nothing has changed for `timeout_s`.
         """
-        token = self._device.get_change_token(source) if isinstance(source, str) else source.token
-        return self._iterate_changes(token, timeout_s, self.get)
+        return (item for item in self._poll_source(source, timeout_s) if item is not None)
 
-    def _iterate_changes(self, token: str, timeout_s: float | None, get_item: Callable[[str], Item]) -> Iterator[Item]:
+    @translate_errors
+    def _poll_source(self, source: str | ItemList, timeout_s: float | None) -> Iterator[Item | None]:
+        token = self._device.get_change_token(source) if isinstance(source, str) else source.token
+        return self._poll_changes(token, timeout_s, self.get)
+
+    def _poll_changes(
+        self, token: str, timeout_s: float | None, get_item: Callable[[str], Item]
+    ) -> Iterator[Item | None]:
+        """Yields None after each poll, so that no step blocks for long."""
         changed_at = time.monotonic()
         unread_keys: dict[str, None] = {}
         while True:
@@ -317,6 +326,7 @@ class Device:
                 changed_at = time.monotonic()
             if not page.keys and timeout_s is not None and time.monotonic() - changed_at >= timeout_s:
                 return
+            yield None
 
     @translate_errors
     def create_scope(self, name: str, members: Sequence[str] = ()) -> ffi.ScopeInfo:
@@ -372,14 +382,17 @@ class Device:
         """Checks every stored record. The next sync repairs what is damaged."""
         return self._device.verify()
 
-    @translate_errors
     def set_effect_handler(self, handler: Callable[[Effect], Any]) -> None:
         """Runs each committed effect at most once, on another thread.
 
         A return is `succeeded`, with the returned value, or that of an EffectResult, as the JSON result.
         EffectFailed is `failed`, and any other exception is `unknown`. A coroutine runs in its own event loop.
         """
-        self._device.set_effect_handler(EffectHandler(handler, id(self)))
+        self._install_handler(EffectHandler(handler, id(self)))
+
+    @translate_errors
+    def _install_handler(self, handler: EffectHandler) -> None:
+        self._device.set_effect_handler(handler)
         # A library thread that calls Python while the interpreter exits would abort the process.
         register_shutdown(self, self._device.shut_down)
 

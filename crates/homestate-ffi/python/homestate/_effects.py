@@ -3,9 +3,10 @@
 import asyncio
 import inspect
 import logging
+import threading
 import time
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextvars import ContextVar, copy_context
 from dataclasses import dataclass
 from typing import Any
@@ -20,6 +21,7 @@ _logger = logging.getLogger("homestate")
 _handled_devices: ContextVar[Sequence[object]] = ContextVar("handled_devices", default=())
 # The clock of `ffi.Effect.deadline_uptime_ms`.
 _UPTIME_CLOCK = getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC)
+_LOOP_POLL_S = 0.2
 
 
 def is_in_handler(device_key: object) -> bool:
@@ -102,7 +104,7 @@ def _build_result(outcome: ffi.Outcome, result: Any, charged: int | None = None)
     return ffi.EffectResult(outcome=outcome, charged=charged, result_json=result_json)
 
 
-class _PermitExpiredError(Exception):
+class _NotCalledError(Exception):
     """The handler was not called."""
 
 
@@ -118,26 +120,30 @@ class EffectHandler(ffi.EffectHandler):
         """A wait for the GIL has no limit, so nothing after the check of the deadline releases the GIL."""
         argument = _convert_effect(effect)
         if _has_passed(effect.deadline_uptime_ms):
-            raise _PermitExpiredError
+            raise _NotCalledError("its permit has expired")
         return self._handler(argument)
 
     async def _call_async_handler(self, effect: ffi.Effect) -> Any:
         """Checks the deadline after the creation of the event loop, which releases the GIL."""
         return await self._call_handler(effect)
 
+    def _run_handler(self, effect: ffi.Effect) -> Any:
+        result: Any = self._call_async_handler(effect) if self._is_async else self._call_handler(effect)
+        if inspect.isawaitable(result):
+            # A plain function that has itself run beyond the deadline is an effect in progress.
+            needs_check = not (self._is_async or _has_passed(effect.deadline_uptime_ms))
+            result = asyncio.run(_await_result(result, effect.deadline_uptime_ms if needs_check else None))
+        return result
+
     def run_effect(self, effect: ffi.Effect) -> ffi.EffectResult:
         device_keys = [self._device_key]
         _handled_devices.set(device_keys)
         try:
-            result: Any = self._call_async_handler(effect) if self._is_async else self._call_handler(effect)
-            if inspect.isawaitable(result):
-                # A plain function that has itself run beyond the deadline is an effect in progress.
-                needs_check = not (self._is_async or _has_passed(effect.deadline_uptime_ms))
-                result = asyncio.run(_await_result(result, effect.deadline_uptime_ms if needs_check else None))
+            result = self._run_handler(effect)
             if inspect.isgenerator(result) or inspect.isasyncgen(result):
                 raise TypeError("the handler returned a generator, whose body has not run")
-        except _PermitExpiredError:
-            _logger.warning("effect %r is not run, because its permit has expired", effect.request_id)
+        except _NotCalledError as error:
+            _logger.warning("effect %r is not run, because %s", effect.request_id, error)
             return ffi.EffectResult(outcome=ffi.Outcome.NOT_RUN)
         except EffectFailed as error:
             return _build_result(ffi.Outcome.FAILED, str(error))
@@ -149,3 +155,31 @@ class EffectHandler(ffi.EffectHandler):
         if isinstance(result, EffectResult):
             return _build_result(ffi.Outcome.SUCCEEDED, result.result, result.charged)
         return _build_result(ffi.Outcome.SUCCEEDED, result)
+
+
+class LoopEffectHandler(EffectHandler):
+    """Runs the handler on the application's event loop."""
+
+    def __init__(self, handler: Callable[[Effect], Any], device_key: object, loop: asyncio.AbstractEventLoop) -> None:
+        super().__init__(handler, device_key)
+        self._loop = loop
+
+    async def _call_on_loop(self, effect: ffi.Effect) -> Any:
+        result = self._call_handler(effect)
+        while inspect.isawaitable(result):
+            result = await result
+        return result
+
+    def _run_handler(self, effect: ffi.Effect) -> Any:
+        coroutine = self._call_on_loop(effect)
+        try:
+            future = asyncio.run_coroutine_threadsafe(coroutine, self._loop)
+        except RuntimeError:
+            coroutine.close()
+            raise _NotCalledError("its event loop is closed") from None
+        while not wait([future], _LOOP_POLL_S).done:
+            has_ended = self._loop.is_closed() or not (self._loop.is_running() or threading.main_thread().is_alive())
+            # `wait` does not report a future that the loop has cancelled.
+            if has_ended or future.cancelled():
+                return future.result(timeout=0)
+        return future.result()

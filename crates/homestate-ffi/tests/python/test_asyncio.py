@@ -1,0 +1,93 @@
+import asyncio
+from collections.abc import Callable
+from typing import Any
+
+import pytest
+
+import homestate
+from homestate import Action, AsyncDevice, Device, Effect, EffectFailed, Executor, Outcome
+
+
+def build_action(request_id: str) -> Action:
+    return Action(request_id, "call", executor=Executor.DEVICE)
+
+
+@pytest.mark.parametrize("name", ["Device", "Plan", "Scope"])
+def test_each_blocking_method_has_a_counterpart(name: str) -> None:
+    methods = {method for method in vars(getattr(homestate, name)) if not method.startswith("_")}
+    assert methods - set(vars(getattr(homestate, f"Async{name}"))) == set()
+
+
+def test_items_plans_and_watches(create_invite: Callable[..., str]) -> None:
+    async def run_test() -> None:
+        async with await AsyncDevice.join("laptop", "laptop", create_invite()) as device:
+            changes = device.watch("rule/")
+            async with device.begin_transaction() as transaction:
+                transaction.put("rule/seat", "aisle")
+            with pytest.raises(KeyError):
+                async with device.begin_transaction() as transaction:
+                    transaction.put("rule/meal", "fish")
+                    raise KeyError
+            assert (await anext(changes)).text == "aisle"
+            assert [item.key async for item in device.iterate_items()] == ["rule/seat"]
+            with pytest.raises(asyncio.TimeoutError):
+                await asyncio.wait_for(anext(changes), 0.01)
+
+            plan = device.begin_plan()
+            await plan.list("rule/")
+            await device.delete("rule/seat")
+            assert (await plan.submit_action(Action("trip", "book"))).changed_keys == ["rule/seat"]
+            await device.create_scope("gifts", ["owner"])
+            gifts = await device.open_scope("gifts")
+            await gifts.put("idea", "scarf")
+            assert (await gifts.get("idea")).text == "scarf"
+            with pytest.raises(homestate.InvalidInputError):
+                await device.get("")
+
+    asyncio.run(run_test())
+
+
+def test_concurrent_handlers_share_the_applications_loop(create_invite: Callable[..., str]) -> None:
+    async def run_test() -> None:
+        started: list[str] = []
+        have_all_started = asyncio.Event()
+
+        async def handle_effect(effect: Effect) -> Any:
+            started.append(effect.request_id)
+            if len(started) == 64:
+                have_all_started.set()
+            await have_all_started.wait()
+            await device.put(effect.request_id, "done")
+            if effect.request_id == "0":
+                raise EffectFailed("declined")
+
+        async with await AsyncDevice.join("laptop", "laptop", create_invite()) as device:
+            await device.set_effect_handler(handle_effect)
+            submissions = [device.submit_action(build_action(str(index)), timeout_s=300) for index in range(64)]
+            outcomes = [status.outcome for status in await asyncio.gather(*submissions)]
+            assert outcomes == [Outcome.FAILED] + [Outcome.SUCCEEDED] * 63
+            assert len(await device.list()) == len(started) == 64
+
+    asyncio.run(run_test())
+
+
+def test_an_effect_that_its_loop_cancels_is_unknown(create_invite: Callable[..., str]) -> None:
+    async def start_effect() -> AsyncDevice:
+        has_started = asyncio.Event()
+
+        async def handle_effect(_effect: Effect) -> None:
+            has_started.set()
+            await asyncio.Event().wait()
+
+        device = await AsyncDevice.join("laptop", "laptop", create_invite())
+        await device.set_effect_handler(handle_effect)
+        submission = asyncio.ensure_future(device.submit_action(build_action("cancelled"), timeout_s=300))
+        await has_started.wait()
+        submission.cancel()
+        return device
+
+    device = asyncio.run(start_effect())
+    assert asyncio.run(device.submit_action(build_action("later"), timeout_s=300)).outcome == Outcome.NOT_RUN
+    asyncio.run(device.close())
+    with Device("laptop") as reopened:
+        assert reopened.get_action_status("cancelled").outcome == Outcome.UNKNOWN

@@ -1,17 +1,27 @@
 //! The state and the maintenance of a device's store.
 
-use homestate_core::{DeviceId, HouseholdId, scope::Scope, view::ItemView};
+use homestate_core::{
+    DeviceId, HouseholdId,
+    contract::{ACTION_PREFIX, ActionId},
+    events::get_action_status,
+    membership::get_household,
+    scope::{Scope, Scopes},
+    view::ItemView,
+};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
 
-use crate::{Item, LocalBackend, Result, Verification, local::ExecuteOnDevice};
+use crate::{ActionStatus, Item, LocalBackend, Result, Verification, local::ExecuteOnDevice};
 
 const MAX_UNSYNCED_ITEMS: usize = 50;
+const MAX_UNSYNCED_ACTIONS: usize = 1000;
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Status {
     pub household: HouseholdId,
+    /// Null until the first sync.
+    pub household_name: Option<String>,
     pub device: DeviceId,
     /// A session with the cloud is open.
     pub connected: bool,
@@ -49,6 +59,8 @@ fn get_status(device: &homestate::Device) -> Result<Status> {
     let (status, guard, sync_state) = (device.get_status()?, device.get_guard_status()?, device.get_sync_state());
     Ok(Status {
         household: device.get_household_id(),
+        // A store that is being repaired has a status, and shows no item.
+        household_name: device.read(|view| Ok(get_household(view)?)).ok().flatten().map(|record| record.name),
         device: device.get_device_id(),
         connected: sync_state.is_connected(),
         unsynced_writes: status.unsynced_writes,
@@ -91,6 +103,8 @@ pub struct UnsyncedItems {
     /// Up to 50, in key order.
     pub items: Vec<Item>,
     pub item_count: usize,
+    /// Without a `scope`, up to 1,000 actions of any readable scope whose decision or outcome the cloud lacks.
+    pub actions: Vec<ActionStatus>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
@@ -111,7 +125,15 @@ impl ExecuteOnDevice for ListUnsynced {
                 items.extend(Item::decode(scope, view.get_item(key)?, point.clone()));
             }
             items.sort_unstable_by(|left, right| left.key.cmp(&right.key));
-            Ok(UnsyncedItems { items, item_count })
+            let mut actions = Vec::new();
+            if self.scope.is_none() {
+                let (scopes, (keys, _)) =
+                    (Scopes::load(view)?, view.list_unsynced_keys(ACTION_PREFIX, MAX_UNSYNCED_ACTIONS)?);
+                for id in keys.iter().filter_map(|key| ActionId::parse_key(key)) {
+                    actions.extend(get_action_status(view, &id)?.and_then(|status| scopes.decode_status(status)));
+                }
+            }
+            Ok(UnsyncedItems { items, item_count, actions })
         })
     }
 }

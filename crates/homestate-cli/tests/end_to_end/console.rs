@@ -3,118 +3,14 @@
 //! It needs `chromedriver` on `PATH`: `cargo test -p homestate-cli console -- --ignored`. With
 //! `SCREENSHOT_DIRECTORY` set, it saves a screenshot at each width.
 
-use std::{
-    io::{BufRead, BufReader},
-    path::Path,
-    process::{Command, Stdio},
-};
+mod browser;
+mod family;
 
 use base64::{Engine, engine::general_purpose::STANDARD};
-use homestate_server::launcher::ClusterOptions;
-use serde_json::{Value, json};
+use serde_json::json;
 
-use crate::{http::HttpClient, support::*};
-
-struct Browser {
-    session: HttpClient,
-    _driver: Process,
-}
-
-impl Browser {
-    fn start() -> Self {
-        // With `--port=0`, chromedriver can choose a port that it then fails to bind. A node's ports are reserved.
-        let address = ClusterOptions::for_loopback(1, None).unwrap().nodes.remove(0).device_address;
-        let port = address.rsplit(':').next().unwrap();
-        let mut driver =
-            Process(Command::new("chromedriver").arg(format!("--port={port}")).stdout(Stdio::piped()).spawn().unwrap());
-        let mut lines = BufReader::new(driver.0.stdout.as_mut().unwrap()).lines().map(Result::unwrap);
-        lines.find(|line| line.contains("started successfully")).unwrap();
-        let mut arguments = vec!["--headless", "--disable-background-networking", "--disable-component-update"];
-        // SAFETY: `geteuid` has no preconditions.
-        arguments.extend((unsafe { libc::geteuid() } == 0).then_some("--no-sandbox"));
-        let client = HttpClient { base_url: format!("http://127.0.0.1:{port}"), headers: Vec::new() };
-        let capabilities = json!({ "alwaysMatch": { "goog:chromeOptions": { "args": arguments } } });
-        let created = client.post("session", json!({ "capabilities": capabilities }));
-        let base_url = format!("{}/session/{}", client.base_url, created["value"]["sessionId"].as_str().unwrap());
-        Self { session: HttpClient { base_url, ..client }, _driver: driver }
-    }
-
-    fn evaluate(&self, expression: &str) -> Value {
-        self.session.post("execute/sync", json!({ "script": format!("return {expression}"), "args": [] }))["value"]
-            .take()
-    }
-
-    #[track_caller]
-    fn wait_for_text(&self, id: &str, expected: &str) {
-        wait_until(&format!("#{id} shows {expected:?}"), || {
-            self.evaluate(&format!("document.getElementById('{id}')?.innerText ?? ''"))
-                .as_str()
-                .unwrap()
-                .contains(expected)
-        });
-    }
-
-    fn open_console(device: &Device) -> Self {
-        let browser = Self::start();
-        browser.session.post("url", json!({ "url": device.call(&["console"])["url"] }));
-        browser
-    }
-
-    /// Clicks the first button that is labelled `label` as soon as a change of the page makes `condition` true, once.
-    /// That is sooner than a person could read the change.
-    fn click_after_change(&self, condition: &str, label: &str) {
-        self.evaluate(&format!(
-            "new MutationObserver((_, observer) => {{
-                if (!({condition})) return;
-                observer.disconnect();
-                [...document.querySelectorAll('button')].find((button) => button.innerText === '{label}').click();
-                document.title = 'clicked';
-            }}).observe(document.body, {{ childList: true, characterData: true, subtree: true }})"
-        ));
-    }
-
-    fn wait_for_scripted_click(&self) {
-        wait_until("the script has clicked", || self.evaluate("document.title") == "clicked");
-        self.evaluate("document.title = 'homestate'");
-    }
-
-    fn click_element(&self, xpath: &str) {
-        let is_enabled = format!(
-            "document.evaluate({:?}, document).booleanValue",
-            format!("boolean(({xpath})[1][not(@aria-disabled)])")
-        );
-        wait_until("the button is enabled", || self.evaluate(&is_enabled) == true);
-        let found = self.session.post("element", json!({ "using": "xpath", "value": xpath }));
-        let element = found["value"].as_object().unwrap().values().next().unwrap().as_str().unwrap();
-        self.session.post(&format!("element/{element}/click"), json!({}));
-    }
-
-    fn check_layout(&self, name: &str, width: u64) {
-        let resize = |height| {
-            let metrics = json!({ "width": width, "height": height, "deviceScaleFactor": 1, "mobile": false });
-            self.session
-                .post("goog/cdp/execute", json!({ "cmd": "Emulation.setDeviceMetricsOverride", "params": metrics }));
-        };
-        resize(json!(4_000));
-        resize(self.evaluate("document.body.offsetHeight + 1"));
-        assert!(self.evaluate("document.documentElement.scrollWidth").as_u64().unwrap() <= width);
-        if let Some(directory) = std::env::var_os("SCREENSHOT_DIRECTORY") {
-            wait_until("the buttons are enabled", || {
-                self.evaluate("document.querySelector('[aria-disabled]')").is_null()
-            });
-            let (_, screenshot) = self.session.fetch("GET", "screenshot", Value::Null);
-            let image = STANDARD.decode(screenshot["value"].as_str().unwrap()).unwrap();
-            std::fs::write(Path::new(&directory).join(format!("{name}.png")), image).unwrap();
-        }
-    }
-}
-
-impl Drop for Browser {
-    fn drop(&mut self) {
-        let (base_url, session_id) = self.session.base_url.rsplit_once('/').unwrap();
-        HttpClient { base_url: base_url.to_owned(), headers: Vec::new() }.fetch("DELETE", session_id, Value::Null);
-    }
-}
+use self::browser::Browser;
+use crate::support::*;
 
 #[test]
 #[ignore = "needs Chromium and chromedriver"]
@@ -319,7 +215,8 @@ fn console_shows_a_refusal_on_a_scrolled_page_and_where_long_values_differ() {
     let [phone, laptop] = fixture.join_owners(["phone", "laptop"]);
     for (device, ending) in [(&phone, "aisle"), (&laptop, "window")] {
         let value = "x ".repeat(6_000) + ending;
-        let lines = (0..10).map(|index| json!({ "key": format!("rule/{index}"), "value": value }).to_string() + "\n");
+        let keys = (0..9).map(|index| format!("rule/{index}")).chain(["seat".to_owned()]);
+        let lines = keys.map(|key| json!({ "key": key, "value": value }).to_string() + "\n");
         device.run_with_input(&["import", "-"], lines.collect::<String>()).expect_json(0);
     }
     laptop.run_with_input(&["policy", "set", "-"], r#"{"writers": {"rule/": {"roles": ["owner"]}}}"#).expect_json(0);
@@ -327,7 +224,17 @@ fn console_shows_a_refusal_on_a_scrolled_page_and_where_long_values_differ() {
     sync_devices(&[&phone, &laptop, &tablet]);
     let _daemon = tablet.start_daemon(&[]);
     let browser = Browser::open_console(&tablet);
-    browser.click_element("//article[.//code = 'rule/9']//button");
+    browser.wait_for_text("conflicts", "Only owners may change this");
+    assert_eq!(browser.count_elements("#conflicts button"), 2);
+    // The page has not seen the stricter policy when the click arrives.
+    browser.evaluate(
+        "(window.originalFetch = fetch.bind(window), window.fetch = async (url, options) =>
+            url.endsWith('policy/show') ? new Response('{\"kinds\": {}, \"writers\": {\"rule/\": {}}}') : originalFetch(url, options), 0)",
+    );
+    browser.wait_for_text("conflicts", "Nobody may change this");
+    laptop.run_with_input(&["policy", "set", "-"], r#"{"writers": {"seat": {"roles": ["owner"]}}}"#).expect_json(0);
+    tablet.call(&["sync"]);
+    browser.click_element("//article[.//code = 'seat']//button");
     browser.wait_for_text("error", "as a writer");
     assert_eq!(
         browser.evaluate("scrollY > 0 && document.getElementById('error').getBoundingClientRect().top >= 0"),

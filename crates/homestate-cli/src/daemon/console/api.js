@@ -32,17 +32,18 @@ function keepRoundedNumber(_key, value, { source } = {}) {
 
 export async function callOperation(name, parameters = {}) {
   const response = await sendRequest(name, { method: "POST", body: JSON.stringify(parameters) });
-  return name === "action/approvals" ? JSON.parse(await response.text(), keepRoundedNumber) : response.json();
+  return ["action/approvals", "action/audit"].includes(name) ? JSON.parse(await response.text(), keepRoundedNumber) : response.json();
 }
 
-async function listPages(name, field, parameters = {}) {
+/** Stops at the page that brings the entries to `neededCount`. */
+export async function listPages(name, field, parameters = {}, neededCount = Infinity) {
   const entries = [];
   let page;
   do {
     const response = await callOperation(name, { ...parameters, page });
     entries.push(...response[field]);
     page = response.next_page;
-  } while (page);
+  } while (page && entries.length < neededCount);
   return entries;
 }
 

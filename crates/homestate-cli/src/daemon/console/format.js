@@ -28,35 +28,53 @@ const REASONS = {
   denied: "An approver has denied it.",
   dependency: "It waits for another action.",
   dependency_failed: "An action that it depends on did not succeed.",
+  scheduled: "It waits for its time.",
   group_failed: "Another action of its group did not succeed.",
   cancelling: "It waits for the cloud to confirm its cancellation.",
 };
 
 const OUTCOMES = { succeeded: "It ran", failed: "It did not take effect", not_run: "It never started" };
 
-/** Returns the badge and the explanation of an action, or null if it needs no attention. */
-export function describeAction(action) {
+/** Returns the badge and the explanation of an action, or null if it needs no attention. `isDismissed` takes a label. */
+export function describeAction(action, isDismissed = () => false) {
+  const buildNotice = (rank, label, tone, text) => (isDismissed(label) ? null : { rank, label, tone, text, isDismissible: true });
   const reason = REASONS[action.reason] ?? action.detail ?? action.reason;
   if (action.outcome === "unknown") {
     const text = "It started, but whether it took effect is not known. It stays charged and will not run again.";
     return { rank: 0, label: "Unknown", tone: "bad", text };
   }
-  if (action.is_cancellation_lost) {
+  if (action.reason === "not_cancelled" && !isDismissed("Not cancelled")) {
     const cost = ["failed", "not_run"].includes(action.outcome) ? "but it did not take effect" : "and any cost is charged";
     const text = `The cancellation came too late: it had already been committed, ${cost}.`;
-    return { rank: 0, label: "Not cancelled", tone: "bad", text };
+    return buildNotice(0, "Not cancelled", "bad", text);
   }
+  if (action.overcharged && !isDismissed("Overcharged")) return buildNotice(1, "Overcharged", "bad", "It cost more than it had declared.");
   if (action.contested) {
     const outcome = OUTCOMES[action.outcome] ?? "It was committed";
     const verb = action.contested_cause === "unverifiable" ? "may have arrived" : "arrived";
     const text = `${outcome}. A change made at the same time on another device ${verb} later. Check that it is still right.`;
-    return { rank: 1, label: "Contested", tone: "warning", text };
+    return buildNotice(1, "Contested", "warning", text);
   }
   if (action.state === "held") return { rank: 2, label: "Held", tone: "warning", text: reason };
-  if (action.state === "refused") return { rank: 3, label: "Refused", tone: "bad", text: reason };
-  if (action.outcome === "not_run") return { rank: 3, label: "Not run", tone: "bad", text: reason ?? "It never started." };
+  if (action.state === "refused") return buildNotice(3, "Refused", "bad", reason);
+  if (action.outcome === "not_run") return buildNotice(3, "Not run", "bad", reason ?? "It never started.");
   return null;
 }
+
+/** As `describeAction`, for an action that needs no attention. */
+export function describeSettledAction({ outcome }) {
+  return outcome === "failed" ? { label: "Failed", tone: "muted", text: `${OUTCOMES.failed}.` } : { label: outcome ? "Done" : "Committed", tone: "good" };
+}
+
+/** Returns the minor units of `text`. A separator is a decimal one, so "1,000" euros is an error and not one euro. */
+export function parseAmount(text, currency) {
+  const digits = CURRENCY_EXPONENTS[currency] ?? 0;
+  const [, whole, fraction = ""] = text.trim().match(/^(\d+)(?:[.,](\d+))?$/) ?? [];
+  if (!whole || fraction.length > digits) throw new Error(`“${text}” is not an amount of ${currency}: use digits, and at most ${digits} decimals.`);
+  return Number(whole + fraction.padEnd(digits, "0"));
+}
+
+export const formatTime = (timestampMs) => new Date(timestampMs).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "medium" });
 
 export function formatAmount(minorUnits, currency) {
   // The browser's own digits are for display, and differ from ISO 4217's for HUF, IQD and others.
@@ -80,7 +98,15 @@ export function formatValue(version, maxLength) {
   return version.value.length > maxLength ? `${version.value.slice(0, maxLength)}… (shortened)` : version.value;
 }
 
-/** As `formatValue`, with an excerpt wherever the part that it omits first differs from another of `versions`. */
+const getVisibleText = (text) => text.normalize("NFKC").replace(/[\s\p{C}]/gu, "");
+
+/** Names the first character of `text` unless it is visible ASCII. */
+function showFirstCharacter(text) {
+  const names = { " ": "space", "\t": "tab", "\n": "line break" };
+  return text.replace(/^[^!-~]/u, (first) => `(${names[first] ?? `U+${first.codePointAt(0).toString(16).toUpperCase().padStart(4, "0")}`})`);
+}
+
+/** As `formatValue`, with an excerpt wherever the part that it omits first differs from another of `versions`, or where they look alike. */
 export function formatConflictValue(version, versions, maxLength) {
   const getContent = ({ value, value_base64 }) => value ?? atob(value_base64 ?? "");
   const [content, isBinary] = [getContent(version), version.value_base64 !== undefined];
@@ -91,10 +117,11 @@ export function formatConflictValue(version, versions, maxLength) {
   };
   const formatExcerpt = (index) => {
     const excerpt = content.slice(index, index + (isBinary ? 16 : 200));
-    const text = isBinary ? Array.from(excerpt, (byte) => byte.charCodeAt(0).toString(16).padStart(2, "0")).join(" ") : excerpt;
+    const text = isBinary ? Array.from(excerpt, (byte) => byte.charCodeAt(0).toString(16).padStart(2, "0")).join(" ") : showFirstCharacter(excerpt);
     return `From ${isBinary ? "byte" : "character"} ${index + 1}, where versions differ: ${text || "(end)"}`;
   };
-  const indexes = versions.filter((other) => !other.deleted).map(getContent).filter((other) => other !== content).map(findDifference);
-  const hiddenIndexes = new Set(indexes.filter((index) => isBinary || index >= maxLength));
+  const others = versions.filter((other) => !other.deleted).map(getContent).filter((other) => other !== content);
+  const isHidden = (other) => isBinary || findDifference(other) >= maxLength || getVisibleText(other) === getVisibleText(content);
+  const hiddenIndexes = new Set(version.deleted ? [] : others.filter(isHidden).map(findDifference));
   return [...Array.from(hiddenIndexes, formatExcerpt), formatValue(version, maxLength)].join("\n\n");
 }

@@ -1,9 +1,10 @@
 // Fetches the state after each commit, and renders it.
 
 import { UnreachableError, callOperation, followCommits, listActions, listApprovals, loadToken } from "./api.js";
-import { markLostCancellations } from "./cancellations.js";
 import { guardButtons } from "./click-guard.js";
+import { fetchConflicts } from "./conflicts.js";
 import { render } from "./preact.js";
+import { refreshQueries, renderWithQueries } from "./queries.js";
 import { renderPage } from "./views.js";
 
 const MIN_REFRESH_INTERVAL_MS = 250;
@@ -19,6 +20,8 @@ const errors = { refresh: "", click: "" };
 /** The `data-subject` of each button whose operation is running. */
 const busySubjects = new Set();
 let state = null;
+/** What the user has typed, opened and paged to. */
+const view = {};
 /** Only the cloud lists them, so they are fetched beside the state. `entries` is null while that fails. */
 const approvals = { entries: [], isFetching: false };
 let requestRefresh = () => {};
@@ -26,9 +29,17 @@ let requestRefresh = () => {};
 const sleep = (durationMs) => new Promise((resolve) => setTimeout(resolve, durationMs));
 
 function renderState() {
-  const pageState = state && { ...state, approvals: approvals.entries, runClick, busySubjects, isOutdated: errors.refresh !== "" };
-  render(renderPage(pageState, [errors.click, errors.refresh].filter(Boolean).join("\n")), document.body);
-  guardButtons(document.body);
+  renderWithQueries(() => {
+    const pageState = state && { ...state, approvals: approvals.entries, view, updateView, runClick, busySubjects, isOutdated: errors.refresh !== "" };
+    render(renderPage(pageState, [errors.click, errors.refresh].filter(Boolean).join("\n")), document.body);
+    guardButtons(document.body);
+  });
+}
+
+function updateView(changes) {
+  Object.assign(view, changes);
+  renderState();
+  if ("conflictPage" in changes) requestRefresh();
 }
 
 async function runClick(subject, label, operation) {
@@ -59,26 +70,21 @@ async function refreshState() {
 }
 
 async function fetchState() {
-  const [status, { devices }, conflicts, unsynced, { budgets }, policy, { scopes }, actions] = await Promise.all([
-    ...["status", "device/list", "conflicts", "unsynced", "budget/list", "policy/show", "scope/list"].map((name) => callOperation(name)),
+  const [status, { devices }, unsynced, { budgets }, policy, { scopes }, actions] = await Promise.all([
+    ...["status", "device/list", "unsynced", "budget/list", "policy/show", "scope/list"].map((name) => callOperation(name)),
     listActions(),
+    refreshQueries(),
   ]);
-  conflicts.item_count = status.conflict_count;
-  await addScopedItems(scopes, conflicts, unsynced);
-  const hasApprovalRule = Object.values(policy.kinds).some((kind) => kind.approval);
-  state = { status, devices, conflicts, unsynced, budgets, hasApprovalRule, actions: markLostCancellations(actions) };
-  if (hasApprovalRule && !approvals.isFetching) refreshApprovals(status.connected);
-}
-
-/** Adds the items of each readable scope to those of the default scope, each with its `scope`. */
-async function addScopedItems(scopes, conflicts, unsynced) {
-  for (const { name: scope } of scopes.filter((info) => info.readable)) {
-    for (const [name, list] of [["conflicts", conflicts], ["unsynced", unsynced]]) {
-      const { items, item_count = items.length } = await callOperation(name, { scope });
-      list.items.push(...items.map((item) => ({ ...item, scope })));
-      list.item_count += item_count;
-    }
+  const scopeNames = scopes.filter((info) => info.readable).map((info) => info.name);
+  const conflicts = await fetchConflicts(view, scopeNames, status.conflict_count);
+  for (const scope of scopeNames) {
+    const { items, item_count } = await callOperation("unsynced", { scope });
+    unsynced.items.push(...items.map((item) => ({ ...item, scope })));
+    unsynced.item_count += item_count;
   }
+  const hasApprovalRule = Object.values(policy.kinds).some((kind) => kind.approval);
+  state = { status, devices, conflicts, unsynced, budgets, policy, scopeNames, hasApprovalRule, actions };
+  if (hasApprovalRule && !approvals.isFetching) refreshApprovals(status.connected);
 }
 
 async function refreshApprovals(isConnected) {
@@ -119,7 +125,10 @@ async function runStreamLoop() {
   }
 }
 
-window.addEventListener("hashchange", loadToken);
+window.addEventListener("hashchange", () => {
+  loadToken();
+  renderState();
+});
 
 loadToken();
 runRefreshLoop();

@@ -12,15 +12,24 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; st
     img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
 
 const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
-const FILES: [(&str, &str, &str); 9] = [
+const FILES: [(&str, &str, &str); 18] = [
     ("/", "text/html; charset=utf-8", include_str!("index.html")),
     ("/console.css", "text/css; charset=utf-8", include_str!("console.css")),
-    ("/main.js", JAVASCRIPT, include_str!("main.js")),
-    ("/api.js", JAVASCRIPT, include_str!("api.js")),
-    ("/format.js", JAVASCRIPT, include_str!("format.js")),
-    ("/cancellations.js", JAVASCRIPT, include_str!("cancellations.js")),
-    ("/click-guard.js", JAVASCRIPT, include_str!("click-guard.js")),
     ("/preact.js", JAVASCRIPT, include_str!("vendor/preact.js")),
+    ("/actions.js", JAVASCRIPT, include_str!("actions.js")),
+    ("/api.js", JAVASCRIPT, include_str!("api.js")),
+    ("/approvals.js", JAVASCRIPT, include_str!("approvals.js")),
+    ("/audit.js", JAVASCRIPT, include_str!("audit.js")),
+    ("/budgets.js", JAVASCRIPT, include_str!("budgets.js")),
+    ("/click-guard.js", JAVASCRIPT, include_str!("click-guard.js")),
+    ("/conflicts.js", JAVASCRIPT, include_str!("conflicts.js")),
+    ("/dismissals.js", JAVASCRIPT, include_str!("dismissals.js")),
+    ("/elements.js", JAVASCRIPT, include_str!("elements.js")),
+    ("/format.js", JAVASCRIPT, include_str!("format.js")),
+    ("/household.js", JAVASCRIPT, include_str!("household.js")),
+    ("/main.js", JAVASCRIPT, include_str!("main.js")),
+    ("/memory.js", JAVASCRIPT, include_str!("memory.js")),
+    ("/queries.js", JAVASCRIPT, include_str!("queries.js")),
     ("/views.js", JAVASCRIPT, include_str!("views.js")),
 ];
 

@@ -1,0 +1,65 @@
+// The budgets, and the form that sets an allowance.
+
+import { callOperation } from "./api.js";
+import { createButton, createElement, createField, createSelect, renderNote, renderRows } from "./elements.js";
+import { formatAmount, parseAmount } from "./format.js";
+import { isOwner } from "./household.js";
+import { h } from "./preact.js";
+
+/** A report that the cloud lacks has lowered an action's charge, and only the cloud returns the difference. */
+function countPendingCredit({ unsynced }, budget) {
+  const actions = unsynced.actions.filter(({ spend, charged }) => spend?.budget === budget.name && charged !== null);
+  return actions.reduce((sum, { spend, charged }) => sum + Math.max(0, spend.amount - charged), 0);
+}
+
+function renderBudget(state, budget) {
+  const format = (amount) => formatAmount(amount, budget.currency);
+  const parts = [["spent", budget.spent], ["escrowed", budget.escrowed], ["free", budget.available]];
+  const segments = parts.map(([name, amount]) => h("span", { class: name, style: { flexGrow: String(amount) } }));
+  const legend = parts.map(([name, amount]) => createElement("span", "", createElement("span", `swatch ${name}`), `${format(amount)} ${name}`));
+  const pendingCredit = countPendingCredit(state, budget);
+  return createElement(
+    "article",
+    "",
+    createElement("div", "row", createElement("h3", "", budget.name), `${format(budget.limit)} per ${budget.period}`),
+    (budget.member || budget.parent) &&
+      renderNote([budget.member && `For ${budget.member}.`, budget.parent && `Counts against ${budget.parent}.`].filter(Boolean).join(" ")),
+    createElement("div", "bar", ...segments),
+    createElement("div", "legend", ...legend),
+    renderNote(`This device may spend ${format(budget.local_share)} offline.`),
+    pendingCredit > 0 && createElement("p", "warning", `Up to ${format(pendingCredit)} comes back at the next sync.`),
+    budget.exposure > 0 && createElement("p", "bad", `${format(budget.exposure)} over the limit.`),
+  );
+}
+
+function renderAllowanceForm(state, parents) {
+  const members = [...new Set(state.devices.filter((info) => !info.removed).map((info) => info.member))].sort();
+  const member = members.find((name) => name === state.view.allowanceMember) ?? members[0];
+  const parent = parents.find((budget) => budget.name === state.view.allowanceParent) ?? parents[0];
+  const existing = state.budgets.find((budget) => budget.member === member && budget.parent === parent.name);
+  const period = existing?.period ?? parent.period;
+  const saveAllowance = async () => {
+    const name = existing?.name ?? `${member}-${parent.name}`;
+    if (!existing && state.budgets.some((budget) => budget.name === name)) throw new Error(`another budget is named ${name}.`);
+    const limit = parseAmount(state.view.allowanceAmount ?? "", parent.currency);
+    await callOperation("budget/set", { name, limit, currency: parent.currency, period, parent: parent.name, member });
+    state.updateView({ allowanceAmount: "" });
+  };
+  const fields = [
+    createSelect(state, "Member", "allowanceMember", members.map((name) => [name, name])),
+    createSelect(state, "Counts against", "allowanceParent", parents.map(({ name }) => [name, name])),
+    createField(state, `${parent.currency} per ${period}`, "allowanceAmount", { inputmode: "decimal" }),
+    createButton(state, existing ? "Change it" : "Set it", [member, parent.name], saveAllowance),
+  ];
+  const onToggle = (event) => state.updateView({ isAllowanceOpen: event.currentTarget.open });
+  const content = state.view.isAllowanceOpen && createElement("div", "fields", fields);
+  return h("details", { open: state.view.isAllowanceOpen, onToggle }, h("summary", null, "Set an allowance"), content);
+}
+
+export function renderBudgets(state) {
+  const parents = state.budgets.filter((budget) => !budget.member);
+  return [
+    renderRows(state.budgets, (budget) => budget.name, (budget) => renderBudget(state, budget), "No budgets."),
+    isOwner(state) && parents.length > 0 && renderAllowanceForm(state, parents),
+  ];
+}

@@ -1,0 +1,34 @@
+// Names and rights, from the fetched state. The daemon decides; the page only omits a button that it would refuse.
+
+const CLOUD_DEVICE = "0000000000000000";
+
+const findDevice = (state, device) => state.devices.find((info) => info.device === device);
+
+export function getDeviceName(state, device) {
+  return device === CLOUD_DEVICE ? "the cloud" : (findDevice(state, device)?.name ?? device);
+}
+
+export function describeAuthor(state, device, member = findDevice(state, device)?.member) {
+  return member && device !== CLOUD_DEVICE ? `${member} on ${getDeviceName(state, device)}` : getDeviceName(state, device);
+}
+
+/** The cloud may close a removed device's connection before the device has received its own record. */
+export function isDeviceRemoved(state) {
+  const { device, last_error } = state.status;
+  return Boolean(findDevice(state, device)?.removed) || (last_error ?? "").includes("this device was removed");
+}
+
+export const isOwner = (state) => !isDeviceRemoved(state) && findDevice(state, state.status.device)?.role === "owner";
+
+/** Returns why this device may not write the item, or null. */
+export function findWriteRestriction(state, { scope, key }) {
+  if (isDeviceRemoved(state)) return "This device was removed from the household.";
+  const { role, member } = findDevice(state, state.status.device) ?? {};
+  const isExcluded = ([prefix, { roles = [], members = [] }]) => key.startsWith(prefix) && !roles.includes(role) && !members.includes(member);
+  const [, writers] = (!scope && Object.entries(state.policy.writers ?? {}).find(isExcluded)) || [];
+  if (!writers) return null;
+  const names = [...(writers.roles ?? []).map((name) => `${name}s`), ...(writers.members ?? [])];
+  return names.length === 0 ? "Nobody may change this." : `Only ${new Intl.ListFormat("en").format(names)} may change this.`;
+}
+
+export const findCurrency = (state, budgetName) => state.budgets.find((budget) => budget.name === budgetName)?.currency;

@@ -1,0 +1,95 @@
+// Browses, searches and corrects the stored items.
+
+import { callOperation } from "./api.js";
+import { renderVersions } from "./conflicts.js";
+import { createButton, createElement, createField, createSelect, createViewButton, getItemId, renderKey, renderNote, renderRows } from "./elements.js";
+import { formatAge, formatValue } from "./format.js";
+import { describeAuthor, findWriteRestriction, isDeviceRemoved } from "./household.js";
+import { h } from "./preact.js";
+import { readQuery } from "./queries.js";
+
+const PAGE_ITEM_COUNT = 20;
+const SEARCH_HIT_COUNT = 50;
+
+/** `draft.token` is the read from which the edit began, so a version that arrives meanwhile stays as a conflict. */
+function renderEditor(state, draft) {
+  const { scope, key, token, text, hasCrLf } = draft;
+  const updateDraft = (name) => (event) => state.updateView({ draft: { ...draft, [name]: event.currentTarget.value } });
+  const saveDraft = async () => {
+    // A text area turns every line break into a line feed.
+    const value = hasCrLf ? text.replace(/\r?\n/g, "\r\n") : text;
+    const replaces = token ?? (await callOperation("get", { scope, key }).then(requireAbsence));
+    await callOperation("put", { scope, key, value, replaces });
+    state.updateView({ draft: undefined });
+  };
+  return createElement(
+    "article",
+    "",
+    token ? createElement("h3", "", ...renderKey(draft)) : h("label", null, "Key", h("input", { name: "key", value: key, onInput: updateDraft("key"), autocapitalize: "off" })),
+    h("label", null, "Value", h("textarea", { value: text, rows: 4, onInput: updateDraft("text") })),
+    createElement("div", "buttons", createButton(state, "Save", token ?? null, saveDraft), createViewButton(state, "Discard", { draft: undefined })),
+  );
+}
+
+function requireAbsence({ key, versions, token }) {
+  if (versions.length > 0) throw new Error(`${key} already exists. Find it, and edit it there.`);
+  return token;
+}
+
+function renderItem(state, item) {
+  const { scope, key, token, versions: [version] } = item;
+  const heading = createElement("h3", "", ...renderKey(item));
+  if (item.conflict) return createElement("article", "", heading, renderVersions(state, item));
+  const restriction = findWriteRestriction(state, item);
+  const draft = { scope, key, token, text: version.value, hasCrLf: /\r\n/.test(version.value) && !/(?<!\r)\n/.test(version.value) };
+  const deleteItem = async () => confirm(`Delete ${key} on every device?`) && callOperation("delete", { scope, key, replaces: token });
+  const buttons = [
+    version.value !== undefined && !state.view.draft && createViewButton(state, "Edit", { draft }),
+    createButton(state, "Delete", version.version, deleteItem),
+  ];
+  return createElement(
+    "article",
+    "",
+    heading,
+    createElement("pre", "", formatValue(version, 2000)),
+    renderNote(`${describeAuthor(state, version.device)}, ${formatAge(version.timestamp_ms)}`),
+    restriction ? renderNote(restriction) : createElement("div", "buttons", buttons),
+  );
+}
+
+function renderResults(state, scope) {
+  const { memoryQuery = "", memoryPrefix: prefix = "", memoryPages: pages = [], draft } = state.view;
+  const { response, error } = memoryQuery.trim()
+    ? readQuery("search", { scope, prefix, query: memoryQuery, limit: SEARCH_HIT_COUNT })
+    : readQuery("list", { scope, prefix, limit: PAGE_ITEM_COUNT, page: pages.at(-1) });
+  const items = (response?.items ?? []).map((item) => ({ ...item, scope }));
+  const isEdited = (item) => draft?.token && getItemId(item) === getItemId(draft);
+  return [
+    // The draft stays when its item leaves the results.
+    draft && !items.some(isEdited) && renderEditor(state, draft),
+    renderRows(items, getItemId, (item) => (isEdited(item) ? renderEditor(state, draft) : renderItem(state, item)), error ?? (response ? "Nothing matches." : "Loading…")),
+    response?.has_more && renderNote(`These are the best ${items.length}. Add a word to narrow the search.`),
+    createElement(
+      "div",
+      "buttons",
+      pages.length > 0 && createViewButton(state, "Previous", { memoryPages: pages.slice(0, -1) }),
+      response?.next_page && createViewButton(state, "Next", { memoryPages: [...pages, response.next_page] }),
+    ),
+  ];
+}
+
+export function renderMemory(state) {
+  const scope = state.scopeNames.find((name) => name === state.view.memoryScope);
+  const reset = { memoryPages: [] };
+  return [
+    createElement(
+      "div",
+      "fields",
+      createField(state, "Words", "memoryQuery", { type: "search" }, reset),
+      createField(state, "Key starts with", "memoryPrefix", {}, reset),
+      state.scopeNames.length > 0 && createSelect(state, "Scope", "memoryScope", [["", "Everyone"], ...state.scopeNames.map((name) => [name, name])], reset),
+      !state.view.draft && !isDeviceRemoved(state) && createViewButton(state, "Add", { draft: { scope, key: state.view.memoryPrefix ?? "", text: "" } }),
+    ),
+    renderResults(state, scope),
+  ];
+}

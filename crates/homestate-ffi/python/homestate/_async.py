@@ -153,6 +153,7 @@ class AsyncDevice(_Adapter[Device]):
     iterate_items = _adapt_iterator(Device.iterate_items)
 
     approve_action = _adapt_method(Device.approve_action)
+    audit_action = _adapt_method(Device.audit_action)
     call = _adapt_method(Device.call)
     cancel_action = _adapt_method(Device.cancel_action)
     close = _adapt_method(Device.close)

@@ -74,7 +74,7 @@ node and the lossy one each still led again for about a second. Two writes took 
 
 ## The gate before the fault
 
-`region-loss.toml` allows a p99 of 70 ms before the fault, and quiet runs give 79. The criterion is missed, and the round trips alone do not force that.
+`region-loss.toml` allows a p99 of 70 ms before the fault, and the best runs give 79. The criterion is missed, and the round trips alone do not force that.
 
 A decision costs one replication round trip of 44 ms, and about 3 ms of syncs and scheduling. A household has one round in flight, so an action that arrives
 during another round first waits for the rest of it: evenly 0 to 47 ms. If that happens to a share *p* of the actions, p99 is 47 + 47 (1 - 0.01 / *p*) ms.

@@ -8,8 +8,8 @@ use std::{
 use anyhow::{Result, ensure};
 use homestate_core::{DeviceId, HouseholdId, Role, contract::Policy};
 use homestate_server::admin::{
-    AdminError, ChooseHouseholdId, CreateHousehold, CreateInvite, Done, HouseholdCreated, HouseholdPage,
-    HouseholdReport, InviteCreated, ListHouseholds, Method, QuotaUsage, SetQuota,
+    AdminError, CreateHousehold, CreateInvite, Done, HouseholdCreated, HouseholdPage, HouseholdReport, InviteCreated,
+    ListHouseholds, Method, QuotaUsage, SetQuota,
 };
 use serde::de::DeserializeOwned;
 
@@ -185,16 +185,10 @@ async fn create_household(cluster: &ClusterArgs, request: &CreateHousehold) -> R
     let (client, mut hasher) = (cluster.build_client()?, DefaultHasher::new());
     hasher.write(&serde_json::to_vec(request)?);
     let (directory, name) = (cluster.open_directory()?, format!("household-create-{:016x}", hasher.finish()));
-    if request.external_id.is_some() {
+    let Some(Ok(mut operation)) = request.external_id.is_none().then(|| directory.begin_operation(&name)) else {
         return Ok(client.create_household(request).await?);
-    }
-    let query = serde_urlencoded::to_string(ChooseHouseholdId { placement: request.placement.clone() })?;
-    let path = format!("/v1/admin/household-ids?{query}");
-    let choose_id = async || Ok(client.call::<HouseholdCreated>(Method::POST, &path, &()).await?.household);
-    let Ok(mut operation) = directory.begin_operation(&name) else {
-        return Ok(client.create_household_with_id(choose_id().await?, request).await?);
     };
-    let id = operation.get_or_choose(choose_id).await?;
+    let id = operation.get_or_choose(async || Ok(client.choose_household_id(request.placement.clone()).await?)).await?;
     let result = client.create_household_with_id(id, request).await;
     if !result.as_ref().is_err_and(AdminError::is_transient) {
         operation.finish()?;

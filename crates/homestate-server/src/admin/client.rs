@@ -213,13 +213,19 @@ impl AdminClient {
     /// A retry after a lost response creates no second household.
     pub async fn create_household(&self, request: &CreateHousehold) -> Result<HouseholdId> {
         if request.external_id.is_none() {
-            return self.create_household_with_id(self.choose_household_id().await?, request).await;
+            return self
+                .create_household_with_id(self.choose_household_id(request.placement.clone()).await?, request)
+                .await;
         }
         Ok(self.call::<HouseholdCreated>(Method::POST, "/v1/admin/households", request).await?.household)
     }
 
-    pub async fn choose_household_id(&self) -> Result<HouseholdId> {
-        Ok(self.call::<HouseholdCreated>(Method::POST, "/v1/admin/household-ids", &()).await?.household)
+    pub async fn choose_household_id(&self, placement: Option<String>) -> Result<HouseholdId> {
+        let query = serde_urlencoded::to_string(ChooseHouseholdId { placement }).expect("it is a flat struct");
+        Ok(self
+            .call::<HouseholdCreated>(Method::POST, &format!("/v1/admin/household-ids?{query}"), &())
+            .await?
+            .household)
     }
 
     pub async fn create_household_with_id(&self, id: HouseholdId, request: &CreateHousehold) -> Result<HouseholdId> {

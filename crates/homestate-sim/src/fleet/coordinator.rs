@@ -104,7 +104,7 @@ async fn run_processes(
     let cores = assign_cores(workload, allowed_cores);
     os::restrict_cores(&cores.devices)?;
     let device_directory = arguments.devices.create_directory(workload, output_directory)?;
-    let cluster_options = ClusterOptions {
+    let mut cluster_options = ClusterOptions {
         enable_test_controls: true,
         admission: workload.servers.admission.clone(),
         worker_thread_count: workload.servers.shared_core_count.map(|_| workload.servers.cores_each),
@@ -113,6 +113,9 @@ async fn run_processes(
         replication_factor: Some(workload.servers.replication_factor.try_into().context("replication_factor")?),
         ..ClusterOptions::for_loopback(workload.servers.count, None)?
     };
+    for (index, node) in cluster_options.nodes.iter_mut().enumerate() {
+        workload.servers.get_zone(index).inspect(|zone| node.zone = zone.to_string());
+    }
     let (cluster, clock_s) = if let SetupMode::Restore(entry) = mode {
         copy_cluster(&entry.get_path("cluster"), &cluster_path)?;
         (ClusterDirectory::open(&cluster_path)?, entry.read_state("clock")?)

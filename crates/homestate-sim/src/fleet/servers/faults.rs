@@ -6,6 +6,7 @@ use std::{fs, path::Path, time::Duration};
 use anyhow::{Context, Result};
 use futures::future::{join_all, try_join_all};
 use homestate_powerloss::{DiscardSummary, TrackedDirectory};
+use homestate_server::config::NodeAddresses;
 use homestate_server::test_controls::TestControls;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
@@ -165,10 +166,13 @@ impl Servers<'_> {
     }
 
     pub(super) fn build_controls(&self, server: &Server) -> TestControls {
+        let delay_link = |(index, node): (usize, &NodeAddresses)| {
+            (node.id, (self.workload.servers.get_round_trip_ms(server.index, index) * 1e3 / 2.0) as u64)
+        };
         let mut controls = TestControls {
             clock_offset_ms: (*self.clock_offset_s.lock() * 1e3 + server.clock_skew_ms) as i64,
             confirms_clock: true,
-            peer_delay_us: (self.workload.servers.round_trip_ms * 1e3 / 2.0) as u64,
+            link_delays_us: self.cluster.get_nodes().iter().enumerate().map(delay_link).collect(),
             ..TestControls::default()
         };
         for fault in self.list_active_faults(server) {

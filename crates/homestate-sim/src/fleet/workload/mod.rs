@@ -2,6 +2,7 @@
 
 mod criterion;
 mod script;
+mod topology;
 mod validate;
 
 use std::{collections::BTreeMap, path::Path};
@@ -90,6 +91,11 @@ pub struct Servers {
     pub replication_factor: usize,
     #[serde(default)]
     pub round_trip_ms: f64,
+    /// Each is `ZONE` or `REGION/ZONE`. The servers take them in turn. The default is three zones.
+    #[serde(default)]
+    pub zones: Vec<String>,
+    #[serde(default)]
+    pub round_trips: Vec<topology::RoundTrip>,
     /// The servers of each machine run on the same this many cores, each with `cores_each` threads.
     pub shared_core_count: Option<usize>,
     /// The `admission` table of each server's configuration.

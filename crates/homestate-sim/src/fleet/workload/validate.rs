@@ -118,6 +118,7 @@ fn validate_settings(workload: &Workload) -> Result<()> {
         ("device_drift_ppm", clocks.device_drift_ppm),
         ("server_offset_ms", clocks.server_offset_ms),
     ])?;
+    servers.validate_topology()?;
     ensure!(servers.memory_gib_each > 0.0, "memory_gib_each is 0, expected more than 0");
     ensure!(servers.shared_core_count != Some(0), "shared_core_count is 0, expected at least 1");
     ensure!(servers.cores_each > 0, "cores_each is 0, expected at least 1");

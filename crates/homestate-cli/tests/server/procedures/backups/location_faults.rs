@@ -75,9 +75,9 @@ async fn check_added_shard_awaits_archive(is_backup_interrupted: bool) {
     let blocker = location.path.join("homestate-v2/shards/1");
     fs::write(&blocker, "").unwrap();
     expect_success("cluster add-shards --total 2", cluster.get_path()).await;
-    let mut household = cluster.admin.choose_household_id().await.unwrap();
+    let mut household = cluster.admin.choose_household_id(None).await.unwrap();
     while household.shard != 1 {
-        household = cluster.admin.choose_household_id().await.unwrap();
+        household = cluster.admin.choose_household_id(None).await.unwrap();
     }
     let (admin, creation) = (
         cluster.admin.clone().with_retry_timeout(Duration::ZERO),

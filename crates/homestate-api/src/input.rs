@@ -88,6 +88,14 @@ pub fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     })
 }
 
+/// As [`parse_json`], for a struct. Its derived parser would also take an array, as the fields in their order.
+pub(crate) fn parse_object<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    if bytes.trim_ascii_start().starts_with(b"[") {
+        return Err(Error::invalid_input("expected a JSON object, not an array"));
+    }
+    parse_json(bytes)
+}
+
 /// Refuses a blank path, and expands a leading `~`, which no shell has done for a path from a configuration.
 ///
 /// `base` is the directory of a relative path. If `path` exists there literally, it is ambiguous.

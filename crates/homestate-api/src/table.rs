@@ -46,6 +46,16 @@ pub trait Operation: Serialize + Into<Request> + Send {
 pub enum Availability {
     Device,
     DeviceAndCloud,
+    /// Only a node serves it, and only to a member's token.
+    SignIn,
+}
+
+/// Whether a member's sign-in token may call an operation at a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MemberAccess {
+    Denied,
+    /// The node's backend acts as that member, and reads only that token's scopes.
+    Allowed,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,6 +71,7 @@ pub struct Descriptor {
     pub name: &'static str,
     pub summary: &'static str,
     pub availability: Availability,
+    pub member_access: MemberAccess,
     pub access: Access,
     pub parse_body: fn(&[u8]) -> Result<Request>,
     pub parse_query: fn(&str) -> Result<Request>,
@@ -68,11 +79,10 @@ pub struct Descriptor {
     pub build_response_schema: fn(&mut SchemaGenerator) -> Schema,
 }
 
-/// Iterates over the operations that have at least `availability`.
+/// Iterates over the operations of a device for [`Availability::Device`], and otherwise over those of a node.
 pub fn list_operations(availability: Availability) -> impl Iterator<Item = &'static Descriptor> {
-    OPERATIONS
-        .iter()
-        .filter(move |descriptor| availability == Availability::Device || descriptor.availability == availability)
+    let excluded = if availability == Availability::Device { Availability::SignIn } else { Availability::Device };
+    OPERATIONS.iter().filter(move |descriptor| descriptor.availability != excluded)
 }
 
 pub fn find_operation(availability: Availability, name: &str) -> Result<&'static Descriptor> {
@@ -83,7 +93,7 @@ pub fn find_operation(availability: Availability, name: &str) -> Result<&'static
 }
 
 macro_rules! define_operations {
-    ($($access:ident $name:literal $request:ident -> $response:ident, $availability:ident, $summary:literal;)*) => {
+    ($($access:ident $name:literal $request:ident -> $response:ident, $availability:ident, $member_access:ident, $summary:literal;)*) => {
         #[derive(Clone, Debug)]
         #[allow(clippy::large_enum_variant, reason = "a request is moved once and never stored")]
         pub enum Request {
@@ -102,8 +112,9 @@ macro_rules! define_operations {
             name: $name,
             summary: $summary,
             availability: Availability::$availability,
+            member_access: MemberAccess::$member_access,
             access: Access::$access,
-            parse_body: |body| parse_json(body).map(Request::$request),
+            parse_body: |body| input::parse_object(body).map(Request::$request),
             parse_query: |query| serde_urlencoded::from_str(query).map(Request::$request).map_err(Error::invalid_input),
             build_request_schema: <$request>::json_schema,
             build_response_schema: SchemaGenerator::subschema_for::<$response>,
@@ -139,53 +150,55 @@ macro_rules! define_operations {
     };
 }
 
+// The columns are the access, the name, the types, the availability, the access of a member's token, and the summary.
 define_operations! {
-    Read "get" Get -> Item, DeviceAndCloud, "Read one key. An absent key has no versions and still has a token.";
-    ReadPage "list" List -> ItemPage, DeviceAndCloud, "Read the items under a prefix, one page at a time.";
-    ReadPage "conflicts" ListConflicts -> ItemPage, Device, "Read the items that have concurrent versions, one page at a time.";
-    ReadPage "search" Search -> SearchHits, Device, "Find the items that have every word of a query, best first.";
-    ReadPage "unsynced" ListUnsynced -> UnsyncedItems, Device, "Read the items that have a write which is not yet in the cloud.";
-    ReadPage "changes" Changes -> ChangePage, DeviceAndCloud, "Read the items that changed after a cursor.";
-    Write "put" Put -> Written, DeviceAndCloud, "Write one key.";
-    Write "delete" Delete -> Written, DeviceAndCloud, "Delete one key.";
-    Write "write" Write -> WrittenTransaction, DeviceAndCloud, "Write several keys in one transaction.";
-    Read "status" GetStatus -> Status, Device, "Report what this device has not yet synchronized.";
-    Write "sync" Synchronize -> SyncReport, Device, "Exchange history with the cloud or a peer, and get held actions decided.";
-    Read "cloud/show" ShowCloud -> CloudAddresses, Device, "List the addresses at which this device looks for its cloud.";
-    Write "application-state/set" SetApplicationState -> Empty, Device, "Say whether the application is in the foreground or the background.";
-    Write "cloud/set" SetCloud -> CloudAddresses, Device, "Replace the cloud's addresses. It works offline.";
-    Write "verify" Verify -> Verification, Device, "Check every stored record, and report what is damaged.";
-    Write "compact" Compact -> Status, Device, "Compact the local store now.";
-    Read "device/list" ListDevices -> DeviceList, DeviceAndCloud, "List the household's devices.";
-    Write "device/remove" RemoveDevice -> DeviceList, Device, "Remove a device. Online, owner only.";
-    Read "scope/list" ListScopes -> ScopeList, DeviceAndCloud, "List the household's scopes.";
-    Read "scope/subscription" ShowSubscription -> SubscriptionInfo, Device, "Report whether this device is a leaf, and what it subscribes to.";
-    Write "scope/subscribe" Subscribe -> SubscriptionInfo, Device, "Make a leaf store a scope or a prefix from its next sync on.";
-    Write "scope/unsubscribe" Unsubscribe -> SubscriptionInfo, Device, "Make a leaf drop a scope or a prefix. Unsent writes stay.";
-    Write "scope/create" CreateScope -> ScopeInfo, DeviceAndCloud, "Create a scope. Online. A retry returns the same scope.";
-    Read "policy/show" ShowPolicy -> Policy, DeviceAndCloud, "Read the household's policy.";
-    Write "policy/set" SetPolicy -> Policy, Device, "Replace the household's policy. Online, owner only.";
-    Read "budget/show" ShowBudget -> BudgetStatus, DeviceAndCloud, "Read one budget, as this replica knows it.";
-    Read "budget/list" ListBudgets -> BudgetList, DeviceAndCloud, "Read every budget, as this replica knows it.";
-    Write "budget/set" SetBudget -> BudgetStatus, Device, "Create or change a budget. Online, owner only.";
-    Write "budget/split" SplitBudget -> BudgetStatus, Device, "Set the target escrow shares. Online, owner only.";
-    Write "budget/revoke" RevokeShare -> BudgetStatus, Device, "Ask a device to release its share. Online, owner only.";
-    Write "budget/write-off" WriteOffShare -> BudgetStatus, Device, "Write off a lost device's share. Online, owner only.";
-    Write "budget/transfer" TransferShare -> BudgetStatus, Device, "Give part of this device's share to another device.";
-    Write "action/submit" SubmitAction -> ActionStatus, DeviceAndCloud, "Submit an action. A retry returns the same decision.";
-    Write "action/submit-group" SubmitGroup -> GroupStatus, DeviceAndCloud, "Submit actions that all commit, or none does.";
-    ReadPage "action/approvals" ListApprovals -> ApprovalList, DeviceAndCloud, "List the actions that wait for an approver, with their content. Online.";
-    Write "action/approve" ApproveAction -> ActionStatus, Device, "Approve a held action. Online, with the approval token.";
-    Write "action/deny" DenyAction -> ActionStatus, Device, "Refuse an action that needs an approval. Online, with the approval token.";
-    Write "action/explain" ExplainAction -> ActionStatus, DeviceAndCloud, "Report whether an action can run now, with no side effect.";
-    Read "action/status" GetActionStatus -> ActionStatus, DeviceAndCloud, "Read the state of an action that this principal submitted.";
-    ReadPage "action/list" ListActions -> ActionList, DeviceAndCloud, "List the household's actions that match the filters, newest first.";
-    ReadPage "action/audit" AuditAction -> ActionAudit, DeviceAndCloud, "Show what an action read, its payload, the policy, its member, its approver and its times.";
-    ReadPage "action/changes" ListActionChanges -> ActionChanges, Device, "Read the actions that changed after a cursor.";
-    Write "action/cancel" CancelAction -> ActionStatus, DeviceAndCloud, "Cancel a held action.";
-    Write "action/report" ReportOutcome -> ActionStatus, DeviceAndCloud, "Settle a committed action with its outcome.";
-    Write "action/refund" RefundAction -> ActionStatus, DeviceAndCloud, "Return money to the period that an action charged.";
-    Write "effect/finish" FinishEffect -> Empty, Device, "Return the outcome of an effect received from the effect stream.";
-    Write "effect/close" CloseEffectStream -> Empty, Device, "End an effect stream once its effects are finished.";
-    Write "write/delegated" DelegatedWrite -> Written, Device, "Write with the rights of the MCP server's model.";
+    Read "get" Get -> Item, DeviceAndCloud, Allowed, "Read one key. An absent key has no versions and still has a token.";
+    ReadPage "list" List -> ItemPage, DeviceAndCloud, Allowed, "Read the items under a prefix, one page at a time.";
+    ReadPage "conflicts" ListConflicts -> ItemPage, Device, Denied, "Read the items that have concurrent versions, one page at a time.";
+    ReadPage "search" Search -> SearchHits, Device, Denied, "Find the items that have every word of a query, best first.";
+    ReadPage "unsynced" ListUnsynced -> UnsyncedItems, Device, Denied, "Read the items that have a write which is not yet in the cloud.";
+    ReadPage "changes" Changes -> ChangePage, DeviceAndCloud, Allowed, "Read the items that changed after a cursor.";
+    Write "put" Put -> Written, DeviceAndCloud, Allowed, "Write one key.";
+    Write "delete" Delete -> Written, DeviceAndCloud, Allowed, "Delete one key.";
+    Write "write" Write -> WrittenTransaction, DeviceAndCloud, Allowed, "Write several keys in one transaction.";
+    Read "status" GetStatus -> Status, Device, Denied, "Report what this device has not yet synchronized.";
+    Write "sync" Synchronize -> SyncReport, Device, Denied, "Exchange history with the cloud or a peer, and get held actions decided.";
+    Read "cloud/show" ShowCloud -> CloudAddresses, Device, Denied, "List the addresses at which this device looks for its cloud.";
+    Write "application-state/set" SetApplicationState -> Empty, Device, Denied, "Say whether the application is in the foreground or the background.";
+    Write "cloud/set" SetCloud -> CloudAddresses, Device, Denied, "Replace the cloud's addresses. It works offline.";
+    Write "verify" Verify -> Verification, Device, Denied, "Check every stored record, and report what is damaged.";
+    Write "compact" Compact -> Status, Device, Denied, "Compact the local store now.";
+    Read "device/list" ListDevices -> DeviceList, DeviceAndCloud, Allowed, "List the household's devices.";
+    Write "device/remove" RemoveDevice -> DeviceList, Device, Denied, "Remove a device. Online, owner only.";
+    Write "device/invite" InviteDevice -> DeviceInvite, SignIn, Allowed, "Create a single-use invite for a device of the token's member and role.";
+    Read "scope/list" ListScopes -> ScopeList, DeviceAndCloud, Allowed, "List the household's scopes.";
+    Read "scope/subscription" ShowSubscription -> SubscriptionInfo, Device, Denied, "Report whether this device is a leaf, and what it subscribes to.";
+    Write "scope/subscribe" Subscribe -> SubscriptionInfo, Device, Denied, "Make a leaf store a scope or a prefix from its next sync on.";
+    Write "scope/unsubscribe" Unsubscribe -> SubscriptionInfo, Device, Denied, "Make a leaf drop a scope or a prefix. Unsent writes stay.";
+    Write "scope/create" CreateScope -> ScopeInfo, DeviceAndCloud, Allowed, "Create a scope. Online. A retry returns the same scope.";
+    Read "policy/show" ShowPolicy -> Policy, DeviceAndCloud, Allowed, "Read the household's policy.";
+    Write "policy/set" SetPolicy -> Policy, Device, Denied, "Replace the household's policy. Online, owner only.";
+    Read "budget/show" ShowBudget -> BudgetStatus, DeviceAndCloud, Allowed, "Read one budget, as this replica knows it.";
+    Read "budget/list" ListBudgets -> BudgetList, DeviceAndCloud, Allowed, "Read every budget, as this replica knows it.";
+    Write "budget/set" SetBudget -> BudgetStatus, Device, Denied, "Create or change a budget. Online, owner only.";
+    Write "budget/split" SplitBudget -> BudgetStatus, Device, Denied, "Set the target escrow shares. Online, owner only.";
+    Write "budget/revoke" RevokeShare -> BudgetStatus, Device, Denied, "Ask a device to release its share. Online, owner only.";
+    Write "budget/write-off" WriteOffShare -> BudgetStatus, Device, Denied, "Write off a lost device's share. Online, owner only.";
+    Write "budget/transfer" TransferShare -> BudgetStatus, Device, Denied, "Give part of this device's share to another device.";
+    Write "action/submit" SubmitAction -> ActionStatus, DeviceAndCloud, Allowed, "Submit an action. A retry returns the same decision.";
+    Write "action/submit-group" SubmitGroup -> GroupStatus, DeviceAndCloud, Allowed, "Submit actions that all commit, or none does.";
+    ReadPage "action/approvals" ListApprovals -> ApprovalList, DeviceAndCloud, Allowed, "List the actions that wait for an approver, with their content. Online.";
+    Write "action/approve" ApproveAction -> ActionStatus, Device, Denied, "Approve a held action. Online, with the approval token.";
+    Write "action/deny" DenyAction -> ActionStatus, Device, Denied, "Refuse an action that needs an approval. Online, with the approval token.";
+    Write "action/explain" ExplainAction -> ActionStatus, DeviceAndCloud, Allowed, "Report whether an action can run now, with no side effect.";
+    Read "action/status" GetActionStatus -> ActionStatus, DeviceAndCloud, Allowed, "Read the state of an action that this principal submitted.";
+    ReadPage "action/list" ListActions -> ActionList, DeviceAndCloud, Allowed, "List the household's actions that match the filters, newest first.";
+    ReadPage "action/audit" AuditAction -> ActionAudit, DeviceAndCloud, Allowed, "Show what an action read, its payload, the policy, its member, its approver and its times.";
+    ReadPage "action/changes" ListActionChanges -> ActionChanges, Device, Denied, "Read the actions that changed after a cursor.";
+    Write "action/cancel" CancelAction -> ActionStatus, DeviceAndCloud, Allowed, "Cancel a held action.";
+    Write "action/report" ReportOutcome -> ActionStatus, DeviceAndCloud, Allowed, "Settle a committed action with its outcome.";
+    Write "action/refund" RefundAction -> ActionStatus, DeviceAndCloud, Allowed, "Return money to the period that an action charged.";
+    Write "effect/finish" FinishEffect -> Empty, Device, Denied, "Return the outcome of an effect received from the effect stream.";
+    Write "effect/close" CloseEffectStream -> Empty, Device, Denied, "End an effect stream once its effects are finished.";
+    Write "write/delegated" DelegatedWrite -> Written, Device, Denied, "Write with the rights of the MCP server's model.";
 }

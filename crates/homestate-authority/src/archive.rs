@@ -106,7 +106,7 @@ impl Session {
 
     /// Returns when a device that waits for the archive is next told so.
     pub fn get_keepalive_deadline_ms(&self, progress: ArchiveProgress) -> Option<i64> {
-        let is_waiting = self.principal.device != DeviceId::CLOUD
+        let is_waiting = self.principal.has_store()
             && self.get_awaited_position(progress).is_some_and(|position| position > progress.get_position());
         is_waiting.then_some(self.archive_wait.keepalive_at_ms)
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use homestate_core::{
     DeviceId, Error, Position, Result,
-    contract::{self, ContestedCause, ContestedWatches},
+    contract::{self, ActionId, ContestedCause, ContestedWatches},
     encoding::{decode_positions, encode_positions},
     system::{self, SystemKey},
     token::SelectorSet,
@@ -80,15 +80,15 @@ impl Evaluator<'_> {
     /// Marks the service's actions of `watches` and those that earlier rounds left, and stores those that do not fit.
     pub fn contest_actions(&mut self, watches: ContestedWatches) -> Result<()> {
         let stored: UnmarkedActions = system::read_first_value(&mut self.overlay, UNMARKED_KEY)?.unwrap_or_default();
-        let (mut positions, mut request_ids) = (BTreeMap::<_, RoaringTreemap>::new(), BTreeMap::new());
+        let (mut positions, mut action_ids) = (BTreeMap::<_, RoaringTreemap>::new(), BTreeMap::new());
         for (cause, encoded) in stored.0 {
             positions.insert(cause, decode_positions(&encoded)?);
         }
         let mut contesting_writes = BTreeMap::new();
-        for (position, (request_id, cause, writes)) in watches {
+        for (position, (id, cause, writes)) in watches {
             contesting_writes.insert(position, writes);
             positions.entry(cause).or_default().insert(position);
-            request_ids.insert(position, request_id);
+            action_ids.insert(position, id);
         }
         self.overlay.run_transaction(DeviceId::CLOUD, |overlay| {
             let mut marked_count = 0;
@@ -96,13 +96,13 @@ impl Evaluator<'_> {
                 while (marked_count < MIN_CONTESTED_PER_ROUND || overlay.has_capacity())
                     && let Some(position) = positions.min()
                 {
-                    if !request_ids.contains_key(&position) {
-                        read_request_ids(overlay, positions, &mut request_ids)?;
+                    if !action_ids.contains_key(&position) {
+                        read_action_ids(overlay, positions, &mut action_ids)?;
                     }
                     positions.remove(position);
-                    if let Some(request_id) = request_ids.remove(&position) {
+                    if let Some(id) = action_ids.remove(&position) {
                         let writes = contesting_writes.remove(&position).unwrap_or_default();
-                        contract::contest_action(overlay, &request_id, cause, writes)?;
+                        contract::contest_action(overlay, &id, cause, writes)?;
                     }
                     marked_count += 1;
                 }
@@ -116,11 +116,11 @@ impl Evaluator<'_> {
     }
 }
 
-/// Adds to `request_ids` those of the watches at `positions` in the committed record that has the first of them.
-fn read_request_ids(
+/// Adds to `action_ids` those of the watches at `positions` in the committed record that has the first of them.
+fn read_action_ids(
     overlay: &mut Overlay<'_>,
     positions: &RoaringTreemap,
-    request_ids: &mut BTreeMap<Position, String>,
+    action_ids: &mut BTreeMap<Position, ActionId>,
 ) -> Result<()> {
     let records = overlay.log.read_records(positions.min().unwrap_or_default().saturating_sub(1), 1)?;
     records.iter().try_for_each(|record| {
@@ -128,7 +128,7 @@ fn read_request_ids(
             |position, _| positions.contains(position),
             |position, _, value| {
                 // A decoding error would repeat in each round, and block the household.
-                request_ids.extend(contract::decode_watched_id(value).ok().map(|request_id| (position, request_id)));
+                action_ids.extend(contract::decode_watched_id(value).ok().map(|id| (position, id)));
                 Ok(())
             },
         )

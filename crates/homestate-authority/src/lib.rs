@@ -142,7 +142,7 @@ impl Authority {
         self.max_round_bytes = byte_count;
     }
 
-    /// A principal whose device is [`DeviceId::CLOUD`] may send `Request` and `Ping` without `Hello`.
+    /// A principal without a store may send `Request` and `Ping` without `Hello`.
     pub fn open_session(&mut self, id: SessionId, principal: Principal) {
         self.sessions.insert(id, Box::new(Session::new(id, principal)));
     }
@@ -291,10 +291,8 @@ impl Authority {
         let has_input = |session: &Session| takes_input && !session.inbox.is_empty() && !session.is_withheld(progress);
         for session in sessions.iter_mut().filter(|session| has_input(session)) {
             evaluator.evaluate_inbox(session)?;
-            match session.principal.device {
-                DeviceId::CLOUD => evaluator.household.watches.is_current = false,
-                _ => has_device_input = true,
-            }
+            evaluator.household.watches.is_current &= session.principal.has_store();
+            has_device_input |= session.principal.device != DeviceId::CLOUD;
         }
         has_device_input |= evaluator.resume_held_actions(&mut sessions, is_timer_due)?;
         if has_device_input {

@@ -120,7 +120,6 @@ impl<'a> Evaluator<'a> {
         {
             return Ok(());
         }
-        let is_cloud = session.principal.device == DeviceId::CLOUD;
         let message = match session.phase {
             Phase::AwaitingHello => Some(message),
             _ => self.household.partial_uploads.receive(&mut self.overlay, session, message)?,
@@ -130,7 +129,7 @@ impl<'a> Evaluator<'a> {
             (Phase::AwaitingHello, message @ (Message::Hello(_) | Message::Manifest(_))) => {
                 self.evaluate_opening(session, message)?
             }
-            (Phase::AwaitingHello, _) if !is_cloud => {}
+            (Phase::AwaitingHello, _) if session.principal.has_store() => {}
             (Phase::Reporting, Message::Writes(writes)) => self.store_reported_writes(session, writes)?,
             (Phase::Reporting, Message::BacklogEnd) => self.finish_report(session)?,
             (Phase::ReceivingBacklog | Phase::Synchronized, Message::Writes(writes)) => {
@@ -253,6 +252,11 @@ impl<'a> Evaluator<'a> {
         }
         let principal = &session.principal;
         self.check_hold(principal, &request)?;
+        if principal.is_signed_in() {
+            self.run_step(principal, |context| {
+                membership::sign_in::record_principal(context.transaction, principal, context.now_ms)
+            })?;
+        }
         let response = match request {
             Request::Membership(request) => {
                 // Each invite can become a device's record, which stays after its removal.

@@ -79,7 +79,7 @@ impl Evaluator<'_> {
 
     fn store_scope_key(&mut self, record: &ScopeRecord) -> Result<()> {
         let view = &mut self.overlay;
-        let devices = membership::list_devices(view)?.into_iter().filter(|device| !device.is_removed());
+        let devices = membership::list_devices_and_sign_ins(view)?.into_iter().filter(|device| !device.is_removed());
         let mut known_members = Vec::from_iter(devices.map(|device| device.member));
         known_members.extend(membership::list_invites(view)?.into_iter().map(|invite| invite.member));
         if let Some(member) = record.members.iter().find(|member| !known_members.contains(member)) {

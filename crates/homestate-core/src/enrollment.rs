@@ -5,8 +5,9 @@ use crate::{
     limits::MAX_DEVICES_PER_HOUSEHOLD,
     membership::{
         DeviceRecord, Digest, HouseholdRecord, InviteRecord, Request, Response, build_removal_error, directory,
-        get_device, get_household, list_devices, list_invites,
+        get_device, get_household, list_devices, list_devices_and_sign_ins, list_invites,
         records::{HOUSEHOLD_KEY, build_device_key, build_invite_key, get_invite},
+        sign_in,
     },
     recovery,
     request::Context,
@@ -20,7 +21,9 @@ const MAX_OPEN_INVITES: usize = 4 * MAX_DEVICES_PER_HOUSEHOLD;
 
 /// A request that removes a device also calls `contract::handle_event` with `DeviceRemoved`.
 pub fn handle_request(context: &mut Context<'_>, request: Request) -> Result<Response> {
-    if context.principal.role != Role::Owner {
+    let is_own_invite = context.principal.is_signed_in()
+        && matches!(request, Request::CreateInvite { role, .. } if role == context.principal.role);
+    if context.principal.role != Role::Owner && !is_own_invite {
         return Err(Error::PermissionDenied("only an owner may change the household's membership".to_owned()));
     }
     let is_operator_only = !matches!(request, Request::CreateInvite { .. } | Request::RemoveDevice { .. });
@@ -36,10 +39,23 @@ pub fn handle_request(context: &mut Context<'_>, request: Request) -> Result<Res
             let expires_at_ms = context.now_ms.saturating_add(lifetime_ms);
             create_invite(context, InviteRecord { secret_hash, member, role, expires_at_ms, redeemed_by: None })
         }
+        Request::CreateFirstInvite { secret_hash, member, role, lifetime_ms } => {
+            let invites = list_invites(context.transaction)?;
+            let is_repeated = invites.iter().any(|invite| invite.secret_hash == secret_hash);
+            if !(is_repeated || invites.is_empty() && list_devices_and_sign_ins(context.transaction)?.is_empty()) {
+                return Err(Error::PermissionDenied("the household has had its first invite".to_owned()));
+            }
+            handle_request(context, Request::CreateInvite { secret_hash, member, role, lifetime_ms })
+        }
         Request::Enroll { secret_hash, device, name, key_hash } => {
             enroll_device(context, &secret_hash, device, name, key_hash).map(Response::Device)
         }
-        Request::RemoveDevice { device } => remove_device(context, device).map(Response::Device),
+        Request::RemoveDevice { device } => match get_device(context.transaction, device)? {
+            Some(record) if record.is_sign_in() => {
+                Err(Error::InvalidInput(format!("{device} is the sign-in of {:?}; remove that member", record.member)))
+            }
+            _ => remove_device(context, device).map(Response::Device),
+        },
         Request::GetPolicy => {
             let stored = system::read_value(context.transaction, contract::POLICY_KEY, contract::StoredPolicy::merge)?;
             Ok(Response::Policy(stored.as_ref().map(system::encode_value).transpose()?.map(Vec::from)))
@@ -184,6 +200,16 @@ fn remove_device(context: &mut Context<'_>, device: DeviceId) -> Result<DeviceRe
         recovery::apply_input(context, restore::Input::Removal)?;
     }
     Ok(record)
+}
+
+/// Refuses the sign-in tokens of `member` from now on, and cancels their held actions. Call it before the member's devices
+/// and invites are removed.
+pub fn remove_sign_in(context: &mut Context<'_>, member: &str) -> Result<Option<DeviceId>> {
+    let Some(record) = sign_in::find_removable_record(context.transaction, member, context.now_ms)? else {
+        return Ok(None);
+    };
+    system::write_value(context.transaction, &build_device_key(record.device), &record)?;
+    remove_device(context, record.device).map(|record| Some(record.device))
 }
 
 fn require_household(context: &mut Context<'_>) -> Result<()> {

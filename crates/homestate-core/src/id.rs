@@ -4,6 +4,7 @@ use std::{fmt, str::FromStr};
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use sha2::{Digest, Sha256};
 
 use crate::Error;
 
@@ -80,7 +81,7 @@ macro_rules! define_random_id {
 }
 
 define_random_id!(
-    /// An enrolled device, or [`DeviceId::CLOUD`].
+    /// An enrolled device, a [signed-in member](DeviceId::for_sign_in), or [`DeviceId::CLOUD`].
     DeviceId,
     "device id (16 hexadecimal digits)"
 );
@@ -100,6 +101,18 @@ impl DeviceId {
     pub const CLOUD: Self = Self(0);
     /// Writes the authority's private items, which stay on the servers.
     pub const PRIVATE: Self = Self(1 << 63);
+    /// The first two bytes of a signed-in member's id. They spare most devices the hash in [`Self::is_sign_in_of`].
+    const SIGN_IN_PREFIX: [u8; 2] = [0x51, 0x67];
+
+    /// Returns the id of `member` where it acts through a sign-in token. Each removal of that name ends a `generation`.
+    pub fn for_sign_in(member: &str, generation: u8) -> Self {
+        let ([first, second], hash) = (Self::SIGN_IN_PREFIX, Sha256::digest(member));
+        Self(u64::from_be_bytes([first, second, hash[0], hash[1], hash[2], hash[3], hash[4], generation]))
+    }
+
+    pub fn is_sign_in_of(self, member: &str) -> bool {
+        self.0.to_be_bytes().starts_with(&Self::SIGN_IN_PREFIX) && self == Self::for_sign_in(member, self.0 as u8)
+    }
 }
 
 /// A household. The id contains its shard number, so routing needs no directory.
@@ -223,6 +236,23 @@ impl Principal {
     pub fn for_cloud(role: Role) -> Self {
         Self { device: DeviceId::CLOUD, member: "cloud".to_owned(), role }
     }
+
+    pub fn is_signed_in(&self) -> bool {
+        self.device.is_sign_in_of(&self.member)
+    }
+
+    /// False for the cloud service, the operator and a signed-in member, whose requests a node prepares.
+    pub fn has_store(&self) -> bool {
+        self.device != DeviceId::CLOUD && !self.is_signed_in()
+    }
+}
+
+/// The holder of a sign-in token.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SignIn {
+    pub principal: Principal,
+    /// If present, the only named scopes that the token opens.
+    pub scopes: Option<Vec<String>>,
 }
 
 /// A store together with its rollback guard. A copy of a store is a new holder of the same device.

@@ -53,5 +53,5 @@ pub mod view;
 pub mod wire;
 
 pub use error::{Error, Result};
-pub use id::{ActorId, DeviceId, EpochId, HouseholdId, Position, Principal, Role, Version};
+pub use id::{ActorId, DeviceId, EpochId, HouseholdId, Position, Principal, Role, SignIn, Version};
 pub use knowledge::{Cursor, Knowledge};

@@ -105,6 +105,11 @@ pub trait ItemView {
         None
     }
 
+    /// Returns the signed-in member for whom the cloud reads this view.
+    fn get_sign_in(&self) -> Option<&crate::SignIn> {
+        None
+    }
+
     /// Returns the key that a device has received for the private scope `id`.
     fn read_scope_key(&mut self, _id: ScopeId) -> Result<Option<ScopeKey>> {
         Ok(None)

@@ -17,14 +17,26 @@ use axum::{
 };
 use base64::{Engine, prelude::BASE64_STANDARD};
 use futures::StreamExt;
+use homestate_core::Error;
 
 use crate::{
     Node, NodeError, NodeResult,
-    admin::{ClientLease, SIGNATURE_HEADER, attach_command, build_signed_message, check_nonce, needs_command},
+    admin::{
+        ClientLease, SIGNATURE_HEADER, admit_provisioning_request, attach_command, build_signed_message, check_nonce,
+        is_provisioning_token, needs_command,
+    },
     credentials::{AUTHORITY_FILE, Api},
     forward,
     http::FromNode,
+    sign_in::{VerifiedToken, is_jwt},
 };
+
+/// Who has sent a request of the service API. Its handler refuses a request without one.
+#[derive(Clone)]
+pub(crate) enum Caller {
+    Service,
+    Member(Box<VerifiedToken>),
+}
 
 struct Credential {
     node: Arc<Node>,
@@ -36,13 +48,23 @@ struct Credential {
 impl Credential {
     fn from_request(node: Arc<Node>, api: Api, request: &Request) -> NodeResult<Self> {
         let token = homestate_api::http::get_bearer_token(request.headers()).ok_or(NodeError::Unauthenticated)?;
+        let api = if api == Api::Admin && is_provisioning_token(token) { Api::Provisioning } else { api };
         Ok(Self { node, api, token: token.to_vec(), is_forwarded: request.extensions().get::<FromNode>().is_some() })
+    }
+
+    fn has_known_hash(&self) -> bool {
+        self.node.trust.list_token_hashes(self.api).iter().any(|hash| hash.matches(&self.token))
     }
 
     /// Until the first rotation, the files of the node that received the request decide.
     fn is_accepted(&self) -> bool {
-        self.is_forwarded && !self.node.trust.has_rotated_token(self.api)
-            || self.node.trust.list_token_hashes(self.api).iter().any(|hash| hash.matches(&self.token))
+        self.is_forwarded && self.api != Api::Provisioning && !self.node.trust.has_rotated_token(self.api)
+            || self.has_known_hash()
+    }
+
+    /// It must precede [`Self::is_accepted`], which may accept any forwarded token.
+    fn is_jwt(&self) -> bool {
+        self.api == Api::Service && is_jwt(&self.token) && !self.has_known_hash()
     }
 
     fn check_locally(&self) -> NodeResult<()> {
@@ -72,28 +94,52 @@ const TEST_CONTROLS_PATH: &str = "/v1/admin/node/test-controls";
 /// Middleware before the body is read. It also ends a change stream when the token is revoked.
 pub(crate) async fn check_token(
     State((node, api)): State<(Arc<Node>, Api)>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> NodeResult<Response> {
     let credential = Credential::from_request(node, api, &request)?;
     if !credential.is_forwarded {
         credential.node.health.check_membership()?;
+    }
+    if credential.is_jwt() {
+        let token = VerifiedToken::verify(&credential.node, &credential.token).await?;
+        let household = request.uri().path().strip_prefix("/v1/households/").and_then(|rest| rest.split('/').next());
+        if household.and_then(|household| household.parse().ok()) != Some(token.claims.household) {
+            let cause = format!("the token is only for /v1/households/{}", token.claims.household);
+            return Err(Error::PermissionDenied(cause).into());
+        }
+        request.extensions_mut().insert(token.clone());
+        return Ok(limit_stream(next.run(request).await, token.wait_until_invalid(credential.node)));
+    }
+    if !credential.is_forwarded {
         credential.check_with_refresh().await?;
     }
-    let response = next.run(request).await;
-    if response.headers().get(header::CONTENT_TYPE).is_none_or(|value| value != "text/event-stream") {
-        return Ok(response);
+    if credential.api == Api::Provisioning {
+        admit_provisioning_request(&mut request)?;
     }
-    Ok(response.map(|body| Body::from_stream(body.into_data_stream().take_until(credential.wait_until_revoked()))))
+    Ok(limit_stream(next.run(request).await, credential.wait_until_revoked()))
+}
+
+/// Ends a stream of server-sent events with `end`.
+fn limit_stream(response: Response, end: impl Future<Output = ()> + Send + 'static) -> Response {
+    if response.headers().get(header::CONTENT_TYPE).is_none_or(|value| value != "text/event-stream") {
+        return response;
+    }
+    response.map(|body| Body::from_stream(body.into_data_stream().take_until(end)))
 }
 
 /// Middleware directly before the handler. It gives a change of the cluster its [`homestate_consensus::CommandId`].
 pub(crate) async fn recheck_token(
     State((node, api)): State<(Arc<Node>, Api)>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> NodeResult<Response> {
     let credential = Credential::from_request(node.clone(), api, &request)?;
+    if credential.is_jwt() {
+        let token = request.extensions_mut().remove::<VerifiedToken>().ok_or(NodeError::Unauthenticated)?;
+        request.extensions_mut().insert(Caller::Member(token.refresh(&node).await?.into()));
+        return Ok(next.run(request).await);
+    }
     let path = request.uri().path();
     if path == homestate_api::EVENTS_PATH {
         // The feed reads no shard through its quorum, and may have waited for long.
@@ -103,6 +149,7 @@ pub(crate) async fn recheck_token(
     }
     if api == Api::Service || path == TEST_CONTROLS_PATH && node.test_controls.is_some() {
         credential.check_with_refresh().await?;
+        request.extensions_mut().insert(Caller::Service);
         return Ok(next.run(request).await);
     }
     let route = path.strip_prefix("/v1/admin").unwrap_or(path).to_owned();

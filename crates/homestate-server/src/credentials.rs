@@ -20,16 +20,21 @@ const GENERATION_FILE: &str = "generation.json";
 const SUCCESSOR_ID_FILE: &str = "successor-id.json";
 pub const ADMIN_TOKEN_FILE: &str = "admin.token";
 pub const SERVICE_TOKEN_FILE: &str = "service.token";
+pub const PROVISIONING_TOKEN_FILE: &str = "provisioning.token";
+/// By it a leader tells a forwarded provisioning token from the admin token, whatever its map has.
+pub(crate) const PROVISIONING_TOKEN_PREFIX: &str = "provisioning_";
 /// The root certificate for HTTPS clients. It is not secret.
 pub const ROOT_CERTIFICATE_FILE: &str = "ca.pem";
 const MIN_TOKEN_BYTES: usize = 32;
 
-/// One of the two HTTP APIs. Each has its own bearer token.
+/// Each HTTP API has its own bearer token.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, schemars::JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Api {
     Admin,
     Service,
+    /// The part of the admin API that creates households and their first invites. It has no token at first.
+    Provisioning,
 }
 
 impl Api {
@@ -41,6 +46,7 @@ impl Api {
         match self {
             Self::Admin => ADMIN_TOKEN_FILE,
             Self::Service => SERVICE_TOKEN_FILE,
+            Self::Provisioning => PROVISIONING_TOKEN_FILE,
         }
     }
 }
@@ -182,6 +188,7 @@ impl NodeSecrets {
         match api {
             Api::Admin => &self.admin_tokens,
             Api::Service => &self.service_tokens,
+            Api::Provisioning => &[],
         }
     }
 }

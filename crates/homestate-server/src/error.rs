@@ -22,6 +22,8 @@ pub enum NodeError {
     Conflict(String),
     #[error(transparent)]
     Core(Error),
+    #[error("the JWT is refused: {0}")]
+    InvalidToken(String),
 }
 
 impl NodeError {
@@ -45,7 +47,7 @@ impl NodeError {
     pub fn get_status_code(&self) -> StatusCode {
         match self {
             Self::Unavailable(_) | Self::Core(Error::Unavailable(_)) => StatusCode::SERVICE_UNAVAILABLE,
-            Self::Unauthenticated => StatusCode::UNAUTHORIZED,
+            Self::Unauthenticated | Self::InvalidToken(_) => StatusCode::UNAUTHORIZED,
             Self::Conflict(_) => StatusCode::CONFLICT,
             Self::Core(Error::NotFound(_)) => StatusCode::NOT_FOUND,
             Self::Core(Error::PermissionDenied(_)) => StatusCode::FORBIDDEN,
@@ -89,7 +91,9 @@ impl IntoResponse for NodeError {
         let (status, body) = (self.get_status_code(), Json(homestate_api::Error::from(self.clone())));
         match self {
             Self::Unavailable(_) => (status, [(header::RETRY_AFTER, "1")], body).into_response(),
-            Self::Unauthenticated => (status, [(header::WWW_AUTHENTICATE, "Bearer")], body).into_response(),
+            Self::Unauthenticated | Self::InvalidToken(_) => {
+                (status, [(header::WWW_AUTHENTICATE, "Bearer")], body).into_response()
+            }
             _ => (status, body).into_response(),
         }
     }

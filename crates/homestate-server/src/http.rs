@@ -10,13 +10,16 @@ use axum::{
     Extension, Json, Router,
     body::{HttpBody, to_bytes},
     extract::{DefaultBodyLimit, FromRequest, Request, State},
-    http::{Method, header::CONTENT_LENGTH},
-    middleware::{Next, from_fn, from_fn_with_state, map_response_with_state},
-    response::Response,
+    http::{
+        Method,
+        header::{CONTENT_LENGTH, CONTENT_TYPE},
+    },
+    middleware::{Next, from_fn, from_fn_with_state, map_response, map_response_with_state},
+    response::{IntoResponse, Response},
     routing::{get, post},
 };
 use bytes::Bytes;
-use homestate_api::http::{MemoryBudget, limit_memory};
+use homestate_api::http::{MemoryBudget, SMALL_BODY_BYTES, limit_memory};
 use homestate_core::{Error, limits::MAX_MESSAGE_BYTES};
 use serde::de::DeserializeOwned;
 use tokio::{
@@ -79,7 +82,7 @@ fn build_routes(node: &Arc<Node>) -> Router<Arc<Node>> {
         .route("/v1/admin/openapi.json", get(async || Json(admin::build_openapi_document())))
         .route("/openapi.json", service_api::build_openapi_route())
         .merge(protect(admin_routes, Api::Admin).route_layer(from_fn(log_operation)))
-        .merge(protect(service_api::build_router(), Api::Service))
+        .merge(protect(service_api::build_router(), Api::Service).route_layer(map_response(redact_service_error)))
         .fallback(async || NodeError::from(Error::NotFound("the path".to_owned())))
         .layer(map_response_with_state(node.clone(), redact_directories))
         .layer(from_fn(homestate_api::http::require_utf8_target))
@@ -139,17 +142,38 @@ async fn log_operation(request: Request, next: Next) -> Response {
     response
 }
 
-/// Replaces this node's directories in an error's body with the names of their settings.
-async fn redact_directories(State(node): State<Arc<Node>>, response: Response) -> Response {
-    if !response.status().is_server_error() || response.body().size_hint().exact().is_none() {
+/// Gives the error in `response` to `edit`. The plain text of an extractor's rejection becomes such an error too.
+async fn edit_error(response: Response, edit: impl FnOnce(homestate_api::Error) -> homestate_api::Error) -> Response {
+    let (status, byte_count) = (response.status(), response.body().size_hint().exact());
+    // A larger body is a conflict with its item.
+    if status.as_u16() < 400 || byte_count.is_none_or(|count| count == 0 || count > SMALL_BODY_BYTES as u64) {
         return response;
     }
     let (mut parts, body) = response.into_parts();
-    let (body, config) = (to_bytes(body, usize::MAX).await.unwrap_or_default(), &node.config);
-    let text =
-        replace_directories(&String::from_utf8_lossy(&body), &config.credentials_directory, &config.data_directory);
-    parts.headers.remove(CONTENT_LENGTH);
-    Response::from_parts(parts, text.into())
+    let body = to_bytes(body, SMALL_BODY_BYTES).await.unwrap_or_default();
+    let is_text = parts.headers.get(CONTENT_TYPE).is_some_and(|value| value.as_bytes().starts_with(b"text/plain"));
+    let error = match serde_json::from_slice::<homestate_api::Error>(&body) {
+        Ok(error) if error.item.is_none() => error,
+        Err(_) if is_text => homestate_api::Error::invalid_input(String::from_utf8_lossy(&body)),
+        _ => return Response::from_parts(parts, body.into()),
+    };
+    [CONTENT_LENGTH, CONTENT_TYPE].into_iter().for_each(|name| _ = parts.headers.remove(name));
+    (parts, Json(edit(error))).into_response()
+}
+
+/// The errors of the layers around the service API's handler may name a backup location.
+async fn redact_service_error(response: Response) -> Response {
+    edit_error(response, service_api::redact_paths).await
+}
+
+/// Replaces this node's directories in an error with the names of their settings.
+async fn redact_directories(State(node): State<Arc<Node>>, response: Response) -> Response {
+    let (credentials_directory, data_directory) = (&node.config.credentials_directory, &node.config.data_directory);
+    let edit = |error: homestate_api::Error| homestate_api::Error {
+        message: replace_directories(&error.message, credentials_directory, data_directory),
+        ..error
+    };
+    edit_error(response, edit).await
 }
 
 fn replace_directories(text: &str, credentials_directory: &Path, data_directory: &Path) -> String {

@@ -38,6 +38,7 @@ mod rate_limit;
 mod server;
 mod service_api;
 mod settings;
+mod sign_in;
 mod simulation;
 pub mod state_machine;
 pub mod test_controls;

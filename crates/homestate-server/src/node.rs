@@ -70,8 +70,7 @@ impl Node {
         let _ = tokio_util::task::AbortOnDropHandle::new(self.runtime.spawn(future)).await;
     }
 
-    /// Evaluates `request` at the household's leader, from any node. `principal.device` is
-    /// [`DeviceId::CLOUD`](homestate_core::DeviceId::CLOUD).
+    /// Evaluates `request` at the household's leader, from any node. `principal` has no store.
     pub async fn submit_request(
         self: &Arc<Self>,
         household: HouseholdId,

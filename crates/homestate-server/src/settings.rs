@@ -97,8 +97,13 @@ impl Settings {
         key: &str,
         value: &impl system::SystemValue,
     ) -> NodeResult<()> {
+        self.set_record_unless_changed(map_version, key, system::encode_value(value)?.into()).await
+    }
+
+    pub async fn set_record_unless_changed(&self, map_version: u64, key: &str, value: Vec<u8>) -> NodeResult<()> {
         let condition = CommandId { id: rand::random(), map_version };
-        match self.change_cluster(ClusterChange::Command(condition, build_record_change(key, value)?.into())).await {
+        let change = ClusterChange::SetRecord { key: key.to_owned(), value: Some(value) };
+        match self.change_cluster(ClusterChange::Command(condition, change.into())).await {
             Err(NodeError::Conflict(_)) => self.change_cluster(ClusterChange::Read).await,
             result => result,
         }

@@ -17,6 +17,7 @@ use crate::{
     Node, NodeError, NodeId, NodeResult,
     credentials::{Api, NodeSecrets, TokenHash},
     settings::Settings,
+    sign_in::KeyCache,
 };
 
 const DEVICE_ISSUER_RECORD: &str = "device_issuer";
@@ -61,6 +62,7 @@ pub(crate) struct Trust {
     secrets: NodeSecrets,
     clock: ExpiryClock,
     devices: Mutex<Arc<DeviceTrust>>,
+    pub key_cache: KeyCache,
 }
 
 impl Trust {
@@ -70,7 +72,7 @@ impl Trust {
         let (issuer, acceptor) =
             (secrets.device_issuer.clone(), build_acceptor(&secrets, &secrets.device_issuer, &clock)?);
         let devices = Mutex::new(Arc::new(DeviceTrust { issuer, acceptor, issuer_number: 0, record: None }));
-        Ok(Self { consensus, settings, secrets, clock, devices })
+        Ok(Self { consensus, settings, secrets, clock, devices, key_cache: KeyCache::default() })
     }
 
     pub fn get_successor_id(&self) -> Option<u64> {

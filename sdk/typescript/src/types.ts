@@ -12,7 +12,7 @@ type ReadSignature<Get> = Get extends { parameters: { query?: infer Query }; res
     }
   : never;
 
-type WriteSignature<Post> = Post extends { requestBody: infer Body; responses: { 200: infer Response } }
+type WriteSignature<Post> = Post extends { requestBody?: infer Body; responses: { 200: infer Response } }
   ? { parameters: Json<Body>; result: Json<Response> }
   : never;
 

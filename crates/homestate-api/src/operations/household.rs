@@ -38,6 +38,26 @@ impl ExecuteOnDevice for ListDevices {
     }
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct InviteDevice {
+    /// From 1 to the default of 7 days.
+    #[schemars(range(min = 1, max = 604_800))]
+    pub expires_in_s: Option<u32>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct DeviceInvite {
+    pub invite: String,
+    pub expires_at_ms: i64,
+}
+
+impl ExecuteOnDevice for InviteDevice {
+    async fn execute(self, _: &LocalBackend) -> Result<DeviceInvite> {
+        Err(crate::Error::new(crate::ErrorCode::NotFound, "only a cloud node serves this operation"))
+    }
+}
+
 pub fn list_devices(view: &mut dyn ItemView) -> Result<DeviceList> {
     let devices = membership::list_devices(view)?.into_iter().map(|record| {
         let (removed, last_sync_at_ms) = (record.is_removed(), get_sync_time_ms(view, record.device)?);

@@ -31,7 +31,7 @@ impl ScopeInfo {
             members: record.list_members(),
             private: record.id.is_private(),
             subscribed,
-            readable: subscribed && has_key && record.includes(view.get_member()),
+            readable: subscribed && has_key && record.is_open_to(view),
         })
     }
 }

@@ -14,7 +14,7 @@ use super::{
     resolve_action,
 };
 use crate::{
-    DeviceId, Error, Principal, Result, escrow,
+    Error, Principal, Result, escrow,
     item::PreparedWrite,
     limits::MAX_PAGE_VALUE_BYTES,
     membership,
@@ -70,7 +70,7 @@ fn may_approve(
     submission: &Submission,
     principal: &Principal,
 ) -> Result<bool> {
-    Ok(principal.device != DeviceId::CLOUD
+    Ok(principal.has_store()
         && rule.is_approver(&principal.member, principal.role)
         && may_read(view, submission, principal)?)
 }
@@ -102,9 +102,8 @@ pub(super) fn await_approval(context: &mut Context<'_>, rule: &ApprovalRule, con
             Some(_) => {}
         }
     }
-    let has_payload = submission.extension.expects_approval
-        || submission.executor == Executor::Cloud
-        || principal.device == DeviceId::CLOUD;
+    let has_payload =
+        submission.extension.expects_approval || submission.executor == Executor::Cloud || !principal.has_store();
     let cause = match rule.above {
         _ if !has_payload => build_missing_payload_cause(),
         Some(above) if !rule.applies_to(submission.spend.as_ref()) => {

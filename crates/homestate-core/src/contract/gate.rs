@@ -67,7 +67,7 @@ pub(super) enum CheckResult {
 impl GateInput {
     pub fn validate(principal: &Principal, submission: &Submission) -> Result<()> {
         submission.validate()?;
-        if submission.executor == Executor::Device && principal.device == DeviceId::CLOUD {
+        if submission.executor == Executor::Device && !principal.has_store() {
             return Err(Error::InvalidInput(
                 "executor \"device\" needs a device; use \"cloud\" or \"none\"".to_owned(),
             ));
@@ -286,8 +286,7 @@ impl<'a> Evaluation<'a> {
         let Content { principal, submission } = &self.input.content;
         let header =
             TrailHeader { submitted_at_ms: self.submitted_at_ms, decided_at_ms: None, member: &principal.member };
-        let is_payload_shared =
-            self.needs_approval || submission.executor == Executor::Cloud || principal.device == DeviceId::CLOUD;
+        let is_payload_shared = self.needs_approval || submission.executor == Executor::Cloud || !principal.has_store();
         self.record.details.trail = Some(Trail::new(header, submission, Some(&self.terms.policy), is_payload_shared)?);
         Ok(())
     }
@@ -306,8 +305,8 @@ impl<'a> Evaluation<'a> {
         if submission.executor == Executor::Cloud {
             outbox::enqueue_effect(context, id, submission, self.expires_at_ms)?;
         }
-        if id.device == DeviceId::CLOUD {
-            add_watch(context, &id.request_id, &submission.reads, position)?;
+        if !self.input.content.principal.has_store() {
+            add_watch(context, id, &submission.reads, position)?;
         }
         store_success_writes(context.transaction, id, submission)?;
         let mut writes = resolve_listed_writes(context.transaction, submission)?;

@@ -68,10 +68,13 @@ pub fn query_actions(
     query: &ActionQuery,
     unfinished: Vec<ActionStatus>,
 ) -> Result<ActionList> {
+    query.kind.iter().try_for_each(|kind| crate::model::validate_name("kind", kind))?;
     let build_error = || Error::InvalidInput("the page cursor is malformed; pass it unchanged".to_owned());
     let after = query.page.as_deref().map(|page| SortKey::parse(page).ok_or_else(build_error)).transpose()?;
     let (scopes, limit) = (Scopes::load(view)?, query.limit.unwrap_or(usize::MAX));
-    let members = BTreeMap::from_iter(membership::list_devices(view)?.into_iter().map(|own| (own.device, own.member)));
+    let members = BTreeMap::from_iter(
+        membership::list_devices_and_sign_ins(view)?.into_iter().map(|own| (own.device, own.member)),
+    );
     let (mut page, mut has_more) = (BTreeMap::new(), false);
     let mut add_status = |mut status: ActionStatus| {
         status.member = members.get(&status.device).cloned().or(status.member);

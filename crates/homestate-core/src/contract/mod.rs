@@ -206,12 +206,13 @@ fn answer_request(context: &mut Context<'_>, request: Request) -> Result<Respons
 fn check_request_permission(context: &Context<'_>, request: &Request) -> Result<()> {
     let is_owner = context.principal.role == Role::Owner;
     let is_cloud = context.principal.device == DeviceId::CLOUD;
+    let has_store = context.principal.has_store();
     let (is_allowed, requirement) = match request {
         Request::Submit { .. }
         | Request::CancelSubmission { .. }
         | Request::FindSubmission { .. }
-        | Request::Settle { .. } => (!is_cloud, "only a device may make this request"),
-        Request::AnswerApproval(_) => (!is_cloud, "only an approver's device may approve or deny an action"),
+        | Request::Settle { .. } => (has_store, "only a device may make this request"),
+        Request::AnswerApproval(_) => (has_store, "only an approver's device may approve or deny an action"),
         Request::SubmitAction(_)
         | Request::SubmitGroup(_)
         | Request::ListApprovals { .. }

@@ -1,4 +1,5 @@
-//! The rule for `contested`, and its application to the cloud service's actions. A device applies it to its own.
+//! The rule for `contested`, and its application to the actions of the cloud service and of signed-in members. A
+//! device applies it to its own.
 //!
 //! A commit is watched for [`WATCH_DURATION_MS`], and until [every device has received it](crate::membership::synced_position).
 //! A `read_position` is compared only with positions of the log that its author had read. Where a restore hides which log
@@ -27,8 +28,8 @@ use crate::{
 const DAY_MS: i64 = 24 * 3600 * 1000;
 pub const WATCH_DURATION_MS: i64 = 7 * DAY_MS;
 
-/// The request ids of contested actions with their causes and writes, each by the position of its watch's write.
-pub type ContestedWatches = BTreeMap<Position, (String, ContestedCause, ContestingWrites)>;
+/// The contested actions with their causes and writes, each by the position of its watch's write.
+pub type ContestedWatches = BTreeMap<Position, (ActionId, ContestedCause, ContestingWrites)>;
 
 /// The first writes that contest a commit, one for each key, with their devices and times.
 #[derive(Clone, Debug, Default)]
@@ -70,16 +71,15 @@ impl WriteHeader<'_> {
     }
 }
 
-/// Marks the cloud service's action `request_id` as contested, if it has committed.
+/// Marks the watched action `id` as contested, if it has committed.
 pub fn contest_action(
     transaction: &mut dyn Transaction,
-    request_id: &str,
+    id: &ActionId,
     cause: ContestedCause,
     writes: ContestingWrites,
 ) -> Result<()> {
-    let id = ActionId::new(request_id, DeviceId::CLOUD);
-    if let Some(record) = get_record(transaction, &id)?.filter(|record| record.get_commit().is_some()) {
-        mark_contested(transaction, &id, record, cause, writes)?;
+    if let Some(record) = get_record(transaction, id)?.filter(|record| record.get_commit().is_some()) {
+        mark_contested(transaction, id, record, cause, writes)?;
     }
     Ok(())
 }

@@ -5,6 +5,7 @@
 
 pub mod directory;
 pub(crate) mod records;
+pub mod sign_in;
 pub mod sync_time;
 pub mod synced_position;
 mod unlisted;
@@ -14,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use self::records::build_device_key;
 pub use self::records::{
     DeviceRecord, Digest, HouseholdRecord, InviteRecord, get_device, get_household, list_devices,
-    list_devices_removed_after, list_invites, list_removed_devices, precedes_enrollment,
+    list_devices_and_sign_ins, list_devices_removed_after, list_invites, list_removed_devices, precedes_enrollment,
 };
 use crate::{DeviceId, Error, HouseholdId, Result, Role, item::Item, model, system, view::ItemView};
 
@@ -23,7 +24,7 @@ pub enum Request {
     /// Operator only. Changes nothing if the household exists. `setup` (the first policy and
     /// budgets) applies atomically with the creation. The caller has validated `time_zone`.
     CreateHousehold { name: String, external_id: Option<String>, time_zone: String, setup: Vec<model::Request> },
-    /// Owner only.
+    /// Owner only, or a signed-in member for itself.
     CreateInvite { secret_hash: Digest, member: String, role: Role, lifetime_ms: i64 },
     /// Operator only. Redeems an invite. A retry with the same `key_hash` returns the same device, also after
     /// the invite has expired, or with another invite for the same member and role.
@@ -42,6 +43,8 @@ pub enum Request {
     FindExternalId { external_id: String },
     /// Operator only, on a [`directory`]. Returns the next ids in order, and none at the end.
     ListExternalIds { after_id: Option<String> },
+    /// Operator only. As `CreateInvite`, unless the household has another invite, or has ever had a member.
+    CreateFirstInvite { secret_hash: Digest, member: String, role: Role, lifetime_ms: i64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

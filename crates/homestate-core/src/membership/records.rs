@@ -62,6 +62,11 @@ impl DeviceRecord {
         self.removed_at_ms.is_some()
     }
 
+    /// Reports whether the record is of a [signed-in member](super::sign_in).
+    pub fn is_sign_in(&self) -> bool {
+        self.device.is_sign_in_of(&self.member)
+    }
+
     pub fn get_principal(&self) -> Principal {
         Principal { device: self.device, member: self.member.clone(), role: self.role }
     }
@@ -91,12 +96,23 @@ pub fn precedes_enrollment(view: &mut (impl ItemView + ?Sized), device: DeviceId
 
 /// Returns every device that has enrolled, removed ones included, in id order.
 pub fn list_devices(view: &mut (impl ItemView + ?Sized)) -> Result<Vec<DeviceRecord>> {
+    let mut records = list_devices_and_sign_ins(view)?;
+    records.retain(|record| !record.is_sign_in());
+    Ok(records)
+}
+
+/// Returns every author of writes and actions but the cloud service.
+pub fn list_devices_and_sign_ins(view: &mut (impl ItemView + ?Sized)) -> Result<Vec<DeviceRecord>> {
     list_records(view, DEVICE_PREFIX, merge_devices)
 }
 
-/// Returns the removed devices. Called when an authority starts and after each membership request.
+/// Returns the removed devices and sign-ins. Called when an authority starts and after each membership request.
 pub fn list_removed_devices(view: &mut (impl ItemView + ?Sized)) -> Result<Vec<DeviceId>> {
-    Ok(list_devices(view)?.into_iter().filter(DeviceRecord::is_removed).map(|record| record.device).collect())
+    Ok(list_devices_and_sign_ins(view)?
+        .into_iter()
+        .filter(DeviceRecord::is_removed)
+        .map(|record| record.device)
+        .collect())
 }
 
 /// Returns the removed devices whose record was written after `position`.

@@ -74,7 +74,9 @@ pub(crate) fn list_charges(view: &mut dyn ItemView) -> Result<Vec<ChargeFact>> {
             records.extend(find_reports(view, &id)?.map(|record| (ActionHash::new(&id), record)));
         }
     }
-    let members = BTreeMap::from_iter(membership::list_devices(view)?.into_iter().map(|own| (own.device, own.member)));
+    let members = BTreeMap::from_iter(
+        membership::list_devices_and_sign_ins(view)?.into_iter().map(|own| (own.device, own.member)),
+    );
     let build_fact = |(action, mut record): (ActionHash, ActionRecord)| {
         let (funding, charge) = (record.find_funding()?, record.get_commit_mut()?.charge.take()?);
         let member = members.get(&action.device).cloned();

@@ -1,7 +1,7 @@
 //! Evaluates the requests and inputs of a [cloud restore](crate::restore), and raises the contract events that follow.
 
 use crate::{
-    DeviceId, Error, Result, Role, Version,
+    DeviceId, Error, Principal, Result, Role, Version,
     contract::{self, Cause, Event},
     membership,
     request::{self, Context},
@@ -53,24 +53,30 @@ pub fn check_request(context: &mut Context<'_>, request: &request::Request) -> R
                 Err(error) => return Err(error),
             }
         }
-        WriteOnce(id, _) if device == DeviceId::CLOUD => return find_stored_write(view, id).map(drop),
+        WriteOnce(id, _) if !context.principal.has_store() => {
+            return find_stored_write(view, id, context.principal).map(drop);
+        }
         _ => return Ok(()),
     };
-    Err(build_hold_error(device, restriction, &cause))
+    Err(build_hold_error(context.principal, restriction, &cause))
 }
 
-/// Returns the versions of the cloud service's write `id`, if it is stored. Fails if only an awaited store may have it.
-pub fn find_stored_write(view: &mut dyn ItemView, id: &contract::WriteId) -> Result<Option<Vec<Version>>> {
-    let versions = id.find_versions(view, DeviceId::CLOUD)?;
+/// Returns the versions of the write `id` of a `principal` without a store, if it is stored. Fails if only an awaited store may have it.
+pub fn find_stored_write(
+    view: &mut dyn ItemView,
+    id: &contract::WriteId,
+    principal: &Principal,
+) -> Result<Option<Vec<Version>>> {
+    let versions = id.find_versions(view, principal.device)?;
     match get_hold_cause(view)?.filter(|_| versions.is_none()) {
-        Some(cause) => Err(build_hold_error(DeviceId::CLOUD, "a write with this request_id may be missing", &cause)),
+        Some(cause) => Err(build_hold_error(principal, "a write with this request_id may be missing", &cause)),
         None => Ok(versions),
     }
 }
 
-fn build_hold_error(device: DeviceId, restriction: &str, cause: &Cause) -> Error {
+fn build_hold_error(principal: &Principal, restriction: &str, cause: &Cause) -> Error {
     let message = format!("until the hold after a cloud restore ends, {restriction}; {}", cause.detail);
-    if device == DeviceId::CLOUD { Error::Unavailable(message) } else { Error::PermissionDenied(message) }
+    if principal.has_store() { Error::PermissionDenied(message) } else { Error::Unavailable(message) }
 }
 
 /// Stores the state that follows `input`, and raises the contract events of the transition.

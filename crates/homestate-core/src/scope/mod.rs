@@ -46,7 +46,13 @@ impl Scope {
     /// As [`Self::open`], among the sorted `records`.
     pub fn open_among(view: &mut dyn ItemView, records: &[ScopeRecord], name: &str) -> Result<Self> {
         let record = find_scope_record(records, name, "if it is new, synchronize first")?;
-        if !record.includes(view.get_member()) {
+        if !record.is_open_to(view) {
+            if view.get_sign_in().is_some() {
+                return Err(Error::PermissionDenied(format!(
+                    "the token does not open scope {name:?}: its `scopes` must allow that, and a private scope's audience \
+                     must have its member and {CLOUD_MEMBER:?}"
+                )));
+            }
             let member = view.get_member().unwrap_or(CLOUD_MEMBER);
             return Err(Error::PermissionDenied(format!("member {member:?} is not in the audience of scope {name:?}")));
         }

@@ -55,7 +55,7 @@ impl Scopes {
     pub fn load_records(view: &mut dyn ItemView, records: Vec<ScopeRecord>) -> Result<Self> {
         let mut scopes = Vec::new();
         for record in records {
-            if record.includes(view.get_member()) {
+            if record.is_open_to(view) {
                 scopes.extend(Scope::load(view, record.id)?.map(|scope| (record.name, scope)));
             }
         }

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{ScopeId, ScopeKey};
 use crate::{
-    DeviceId, Error, Position, Principal, Result,
+    DeviceId, Error, Position, Principal, Result, SignIn,
     model::{Executor, Submission, validate_name},
     system::{self, SystemKey},
     view::ItemView,
@@ -65,8 +65,16 @@ impl ScopeRecord {
         member.map_or(self.has_cloud, is_listed)
     }
 
+    /// A node decrypts for a signed-in member, so a private scope must include the cloud too.
     pub fn includes_principal(&self, principal: &Principal) -> bool {
         self.includes((principal.device != DeviceId::CLOUD).then_some(&principal.member))
+            && (self.has_cloud || !self.id.is_private() || !principal.is_signed_in())
+    }
+
+    /// Reports whether the reader of `view` may open the scope.
+    pub fn is_open_to(&self, view: &dyn ItemView) -> bool {
+        let Some(SignIn { principal, scopes }) = view.get_sign_in() else { return self.includes(view.get_member()) };
+        self.includes_principal(principal) && scopes.as_ref().is_none_or(|names| names.contains(&self.name))
     }
 
     /// Returns the members as `scope create` takes them.

@@ -42,6 +42,8 @@ pub struct ClusterConfiguration {
     /// The SHA-256 hashes of the accepted tokens, the oldest first.
     pub admin_tokens: Vec<TokenHash>,
     pub service_tokens: Vec<TokenHash>,
+    #[serde(default)]
+    pub provisioning_tokens: Vec<TokenHash>,
     /// The public keys of the node authority and of the current device issuer.
     #[schemars(with = "serde_json::Map<String, serde_json::Value>")]
     pub trust_root: TrustRoot,
@@ -54,6 +56,7 @@ impl ClusterConfiguration {
         match api {
             Api::Admin => &self.admin_tokens,
             Api::Service => &self.service_tokens,
+            Api::Provisioning => &self.provisioning_tokens,
         }
     }
 
@@ -109,6 +112,7 @@ pub async fn get_configuration(State(node): State<Arc<Node>>) -> NodeResult<Json
         node_generations: map.list_node_generations(),
         admin_tokens: node.trust.list_token_hashes(Api::Admin),
         service_tokens: node.trust.list_token_hashes(Api::Service),
+        provisioning_tokens: node.trust.list_token_hashes(Api::Provisioning),
         trust_root: node.trust.get_device_trust().issuer.trust_root().clone(),
         public_addresses: node.config.public_addresses.clone(),
     }))
@@ -245,7 +249,10 @@ pub async fn set_tokens(
     if !(1..=MAX_TOKEN_COUNT).contains(&hashes.len()) {
         return Err(NodeError::from_invalid_input(format!("`hashes` must have 1 to {MAX_TOKEN_COUNT} elements")));
     }
-    node.trust.set_token_hashes(command, api, hashes).await.map(|()| Json(Done {}))
+    let change = node.trust.set_token_hashes(command, api, hashes);
+    // A restore takes the other tokens from the cluster directory.
+    if api == Api::Provisioning { node.archive_setting_change(change).await } else { change.await }
+        .map(|()| Json(Done {}))
 }
 
 pub async fn set_device_issuer(

@@ -25,6 +25,7 @@ pub(crate) const SHARD_HOUSEHOLDS_PATH: &str = "/internal/households/{shard}";
 #[serde(deny_unknown_fields)]
 pub struct ListHouseholds {
     /// The most households in the page: 1 to 10,000, by default 1,000.
+    #[schemars(range(min = 1, max = 10_000))]
     pub limit: Option<usize>,
     /// The `next_page` of the previous page.
     pub page: Option<String>,

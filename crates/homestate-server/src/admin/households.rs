@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use axum::{
     Json,
     extract::{Path, Query, State},
-    http::Uri,
+    http::{HeaderMap, Uri},
 };
 use homestate_core::{
     DeviceId, HouseholdId, Principal, Role,
@@ -13,7 +13,7 @@ use homestate_core::{
     escrow::{self, BudgetDefinition, Period, PeriodLength},
     item::Item,
     membership, recovery,
-    request::Request,
+    request::{Request, Response},
     restore,
 };
 use homestate_net::{Invite, InviteSecret};
@@ -117,14 +117,34 @@ async fn submit_creation(
 pub async fn create_invite(
     State(node): State<Arc<Node>>,
     Path(household): Path<HouseholdId>,
-    JsonBody(CreateInvite { member, role, expires_in_s }): JsonBody<CreateInvite>,
+    headers: HeaderMap,
+    JsonBody(body): JsonBody<CreateInvite>,
 ) -> NodeResult<Json<InviteCreated>> {
+    let first_secret = super::provisioning::derive_invite_secret(&headers, household);
+    issue_invite(&node, household, Principal::for_cloud(Role::Owner), body, first_secret).await.map(Json)
+}
+
+/// With `first_secret`, it creates only the household's first invite.
+pub(crate) async fn issue_invite(
+    node: &Arc<Node>,
+    household: HouseholdId,
+    principal: Principal,
+    CreateInvite { member, role, expires_in_s }: CreateInvite,
+    first_secret: Option<InviteSecret>,
+) -> NodeResult<InviteCreated> {
     homestate_net::validate_member(&member).map_err(NodeError::from_invalid_input)?;
-    let secret = InviteSecret::generate();
-    let lifetime_ms = i64::from(expires_in_s.unwrap_or(DEFAULT_INVITE_LIFETIME_S)) * 1000;
-    let request = membership::Request::CreateInvite { secret_hash: secret.compute_hash(), member, role, lifetime_ms };
-    let expires_at_ms = match node.submit_membership_request(household, request).await? {
-        membership::Response::Invite(record) => record.expires_at_ms,
+    let lifetime_s = expires_in_s.unwrap_or(DEFAULT_INVITE_LIFETIME_S);
+    if principal.is_signed_in() && lifetime_s > DEFAULT_INVITE_LIFETIME_S {
+        return Err(NodeError::from_invalid_input(format!("expires_in_s must be at most {DEFAULT_INVITE_LIFETIME_S}")));
+    }
+    let secret = first_secret.unwrap_or_else(InviteSecret::generate);
+    let (secret_hash, lifetime_ms) = (secret.compute_hash(), i64::from(lifetime_s) * 1000);
+    let request = match first_secret {
+        Some(_) => membership::Request::CreateFirstInvite { secret_hash, member, role, lifetime_ms },
+        None => membership::Request::CreateInvite { secret_hash, member, role, lifetime_ms },
+    };
+    let expires_at_ms = match node.submit_request(household, principal, Request::Membership(request)).await? {
+        Response::Membership(membership::Response::Invite(record)) => record.expires_at_ms,
         other => return Err(NodeError::from_unexpected(other)),
     };
     let mut trust_root = node.trust.get_device_trust().issuer.trust_root().clone();
@@ -135,7 +155,7 @@ pub async fn create_invite(
         household,
         secret,
     };
-    Ok(Json(InviteCreated { invite: invite.to_string(), expires_at_ms }))
+    Ok(InviteCreated { invite: invite.to_string(), expires_at_ms })
 }
 
 pub async fn remove_device(

@@ -21,6 +21,7 @@ mod mount_probe;
 mod nonces;
 mod placement;
 mod preconditions;
+mod provisioning;
 mod quota;
 mod restore;
 mod restore_losses;
@@ -45,8 +46,10 @@ pub(crate) use self::{
     external_id_check::{FIND_EXTERNAL_IDS_PATH, handle_find_external_ids},
     external_ids::{EXTERNAL_ID_COPY_COUNT, replicate_external_ids},
     household_list::{SHARD_HOUSEHOLDS_PATH, handle_shard_households},
+    households::issue_invite,
     nonces::{Nonces, SIGNATURE_HEADER, build_signed_message},
     preconditions::{attach_command, check_nonce, needs_command},
+    provisioning::{admit_provisioning_request, is_provisioning_token},
 };
 pub use self::{
     backup_tasks::MAX_RUNNING_STEP_COUNT,
@@ -59,6 +62,7 @@ pub use self::{
     quota::{QuotaUsage, SetQuota},
     types::*,
 };
+pub use crate::sign_in::{AuthSetting, KeySource, RemoteKeys, SetAuth};
 use crate::{Node, config::NodeAddresses, test_controls::TestControls};
 
 /// A route with a `{household}` or `{shard}` parameter runs at that shard's leader.
@@ -77,7 +81,9 @@ fn build_routes() -> Routes {
         .add::<(), WebhookTargets, _>(Method::GET, "/cluster/webhooks", get_webhook_targets,
             "Report the webhook targets that a new node needs. A node that has other ones answers 503.")
         .add::<AcceptedTokens, Done, _>(Method::PUT, "/cluster/tokens/{api}", set_tokens,
-            "Replace the tokens that every node accepts for the API `admin` or `service`.")
+            "Replace the tokens that every node accepts for the API `admin`, `service` or `provisioning`.")
+        .add::<SetAuth, Done, _>(Method::PUT, "/cluster/auth", crate::sign_in::set_auth,
+            "Replace the issuer, the audience and the keys of the JWTs that the service API accepts from members.")
         .add::<NewDeviceIssuer, Done, _>(Method::PUT, "/cluster/device-issuer", set_device_issuer,
             "Replace the key that signs device certificates. Each device renews when it next connects.")
         .add::<NodeAddresses, Done, _>(Method::POST, "/cluster/nodes", add_node,

@@ -11,7 +11,10 @@ use hyper::Method;
 use schemars::{JsonSchema, SchemaGenerator, generate::SchemaSettings};
 use serde_json::{Value, json};
 
-use super::ErrorBody;
+use super::{
+    ErrorBody,
+    provisioning::{DESCRIPTION, is_provisioning_route},
+};
 use crate::Node;
 
 const PATH_PREFIX: &str = "/v1/admin";
@@ -66,6 +69,9 @@ impl Routes {
         } else if Body::schema_id() != <()>::schema_id() {
             operation["requestBody"] = json!({ "required": true, "content": self.describe_content::<Body>() });
         }
+        if is_provisioning_route(&method, &path) {
+            operation["security"] = json!([{ "bearer": [] }, { "provisioning": [] }]);
+        }
         self.paths[&path][method.as_str().to_lowercase()] = operation;
         let filter = MethodFilter::try_from(method).expect("the table uses standard methods");
         Self { router: self.router.route(&path, on(filter, handler)), ..self }
@@ -82,7 +88,10 @@ impl Routes {
             "security": [{ "bearer": [] }],
             "paths": self.paths,
             "components": {
-                "securitySchemes": { "bearer": { "type": "http", "scheme": "bearer" } },
+                "securitySchemes": {
+                    "bearer": { "type": "http", "scheme": "bearer" },
+                    "provisioning": { "type": "http", "scheme": "bearer", "description": DESCRIPTION },
+                },
                 "schemas": self.generator.take_definitions(true),
             },
         })

@@ -21,8 +21,9 @@ use super::{
 use crate::{
     Node, NodeError, NodeResult,
     admin::SealedDirectory,
-    credentials::{ADMIN_TOKEN_FILE, Api, SERVICE_TOKEN_FILE, TokenHash},
+    credentials::{ADMIN_TOKEN_FILE, Api, PROVISIONING_TOKEN_FILE, SERVICE_TOKEN_FILE, TokenHash},
     settings::BACKED_UP_RECORDS,
+    sign_in::SIGN_IN_RECORD,
     trust::TokensRecord,
 };
 
@@ -36,6 +37,8 @@ const SEALED_DIRECTORY_RECORD: &str = "sealed_directory";
 const LOST_ENROLLMENTS_RECORD: &str = "lost_enrollments";
 /// A restored cluster takes them from the backup unless it has them, as it does [`BACKED_UP_RECORDS`].
 const INHERITED_RECORDS: [&str; 3] = [WEBHOOK_SECRETS_RECORD, SEALED_DIRECTORY_RECORD, LOST_ENROLLMENTS_RECORD];
+/// They are inherited too, and a stored value replaces an earlier one in a surviving map.
+const CREDENTIAL_RECORDS: [&str; 2] = [SIGN_IN_RECORD, PROVISIONING_TOKEN_FILE];
 /// A backup also has them, and a restored cluster takes its own from the cluster directory.
 const IDENTITY_RECORDS: [&str; 3] = [LINEAGE_RECORD, ADMIN_TOKEN_FILE, SERVICE_TOKEN_FILE];
 const MAX_UPDATE_ATTEMPT_COUNT: usize = 8;
@@ -213,7 +216,8 @@ pub(super) async fn write_commanded_settings(node: &Node, setting: &ArchiveSetti
     if let Some((stored_version, stored_state)) = stored {
         let mut state: ClusterState = system::decode_value(&encoded_state)?;
         for (key, value) in system::decode_value::<ClusterState>(&stored_state)?.records {
-            if (setting.phase == ArchivePhase::Restoring || BACKED_UP_RECORDS.contains(&key.as_str()))
+            if (setting.phase == ArchivePhase::Restoring
+                || [BACKED_UP_RECORDS, CREDENTIAL_RECORDS].concat().contains(&key.as_str()))
                 && is_command_later(&map, &key, stored_version)? != Some(true)
             {
                 state.records.insert(key, value);
@@ -246,6 +250,11 @@ pub(crate) async fn recover_settings(node: &Node, repository: &Repository, allow
         && is_command_later(&map, OUTBOX_PAUSED_RECORD, version)?.map_or(is_paused, |is_later| !is_later)
     {
         node.settings.set_setting_unless_changed(map_version, OUTBOX_PAUSED_RECORD, &is_paused).await?;
+    }
+    for (key, value) in records.iter().filter(|(key, _)| CREDENTIAL_RECORDS.contains(&key.as_str())) {
+        if !map.records.contains_key(key) || is_command_later(&map, key, version)? == Some(false) {
+            node.settings.set_record_unless_changed(map_version, key, value.clone()).await?;
+        }
     }
     insert_records(node, &records, |key| INHERITED_RECORDS.contains(&key) && !map.records.contains_key(key)).await?;
     if version > encode_cluster_state(node)?.0 {
@@ -342,7 +351,7 @@ pub(super) async fn update_archive_setting(
 }
 
 fn is_inherited(key: &str) -> bool {
-    BACKED_UP_RECORDS.contains(&key) || INHERITED_RECORDS.contains(&key)
+    BACKED_UP_RECORDS.contains(&key) || INHERITED_RECORDS.contains(&key) || CREDENTIAL_RECORDS.contains(&key)
 }
 
 fn build_command(command: CommandId, key: &str, value: Option<Vec<u8>>) -> ClusterChange {

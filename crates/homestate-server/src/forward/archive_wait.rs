@@ -26,7 +26,7 @@ pub(super) const ARCHIVE_HEADER: HeaderName = HeaderName::from_static("homestate
 /// the service API, and `None` in the admin API.
 pub(super) fn is_confirmation(method: &Method, path: &str, operation: Option<&str>) -> bool {
     operation.map_or(method != Method::GET && !path.ends_with("/export"), |name| {
-        ["put", "delete", "write"].contains(&name) || name.starts_with("action/")
+        ["put", "delete", "write", "device/invite"].contains(&name) || name.starts_with("action/")
     })
 }
 

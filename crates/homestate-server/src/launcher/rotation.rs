@@ -24,13 +24,19 @@ impl ClusterDirectory {
     pub async fn start_token_rotation(&mut self, api: Api, force: bool) -> Result<()> {
         let mut operation = self.begin_operation(api.get_token_file())?;
         let (client, mut hashes, current) = self.begin_token_command(api).await?;
-        let (current_hash, oldest_hash) = (TokenHash::compute(current.as_bytes()), hashes[0].clone());
+        let (current_hash, oldest_hash) = (TokenHash::compute(current.as_bytes()), hashes.first().cloned());
         let is_started = hashes.len() > 1 && hashes.last() == Some(&current_hash);
-        hashes.retain(|hash| !force || [&oldest_hash, &current_hash].contains(&hash));
+        hashes.retain(|hash| !force || [oldest_hash.as_ref(), Some(&current_hash)].contains(&Some(hash)));
         if is_started {
             return self.set_accepted_tokens(&client, api, &hashes).await?.and(operation.finish());
         }
-        let token = operation.get_or_generate_successor(&current, || Ok(generate_successor_token(&current)))?;
+        let generate_token = || match api {
+            Api::Provisioning => {
+                Ok(format!("{}{}", credentials::PROVISIONING_TOKEN_PREFIX, credentials::generate_token()))
+            }
+            Api::Admin | Api::Service => Ok(generate_successor_token(&current)),
+        };
+        let token = operation.get_or_generate_successor(&current, generate_token)?;
         let new_hash = TokenHash::compute(token.as_bytes());
         hashes.retain(|hash| *hash != new_hash);
         hashes.push(new_hash);
@@ -60,12 +66,19 @@ impl ClusterDirectory {
         self.set_accepted_tokens(&client, api, &[current_hash]).await?.and(operation.finish())
     }
 
-    /// Returns a client for one command, the accepted hashes, and this directory's token, which has one of them.
+    /// Returns a client for one command, the accepted hashes, and this directory's token, which has one of them. The
+    /// provisioning token may be missing, and is then empty.
     async fn begin_token_command(&mut self, api: Api) -> Result<(AdminClient, Vec<TokenHash>, String)> {
         let path = self.get_path().join(api.get_token_file());
-        let (token, configuration) = (credentials::read_token(&path)?, self.drop_revoked_nodes().await?);
+        let is_optional = api == Api::Provisioning;
+        let token = if is_optional && !path.exists() { String::new() } else { credentials::read_token(&path)? };
+        let configuration = self.drop_revoked_nodes().await?;
         let (accepted, hash) = (configuration.get_token_hashes(api).to_vec(), TokenHash::compute(token.as_bytes()));
-        ensure!(accepted.contains(&hash), "the cluster does not accept {}; use a current copy", path.display());
+        ensure!(
+            is_optional || accepted.contains(&hash),
+            "the cluster does not accept {}; use a current copy",
+            path.display()
+        );
         Ok((self.build_admin_client()?.with_command(&configuration), accepted, token))
     }
 
@@ -89,7 +102,8 @@ impl ClusterDirectory {
         let result = client.call(Method::PUT, &path, &AcceptedTokens { hashes: hashes.to_vec() }).await;
         let confirmation =
             self.check_committed(result, |configuration| configuration.get_token_hashes(api) == hashes).await?;
-        self.list_credentials_directories().try_for_each(|node| credentials::save_token_hashes(&node, api, hashes))?;
+        let mut nodes = self.list_credentials_directories().filter(|_| api != Api::Provisioning);
+        nodes.try_for_each(|node| credentials::save_token_hashes(&node, api, hashes))?;
         Ok(confirmation)
     }
 

@@ -42,6 +42,7 @@ use self::{capacity::Capacity, handover::ObservedStart, metrics::Counters, webho
 pub(crate) use self::{
     capacity::MAX_CONNECTIONS,
     node::{observe_activation, observe_append, sweep_shards},
+    webhook::{build_https_connector, parse_secure_url},
 };
 use crate::archive::LeaseExpiry;
 

@@ -88,11 +88,7 @@ impl Connection {
 
 impl Target {
     pub fn new(config: &WebhookConfig) -> Result<Self> {
-        let url: Uri = config.url.parse().with_context(|| format!("url {:?} is invalid", config.url))?;
-        let host = url.host().unwrap_or_default().trim_matches(['[', ']']);
-        let is_loopback = host == "localhost" || host.parse::<std::net::IpAddr>().is_ok_and(|ip| ip.is_loopback());
-        let is_secure = url.scheme_str() == Some("https") || (url.scheme_str() == Some("http") && is_loopback);
-        ensure!(is_secure, "url {url} must use https, or http with a loopback address");
+        let url = parse_secure_url(&config.url)?;
         ensure!(config.timeout_s > 0, "timeout_s must be at least 1");
         let is_window_valid = config.idempotency_window_s.is_none_or(|window_s| window_s > config.timeout_s);
         ensure!(is_window_valid, "idempotency_window_s must exceed timeout_s ({})", config.timeout_s);
@@ -224,16 +220,32 @@ fn build_client() -> http1::Builder {
     builder
 }
 
+pub(crate) fn parse_secure_url(text: &str) -> Result<Uri> {
+    let url: Uri = text.parse().with_context(|| format!("url {text:?} is invalid"))?;
+    let host = url.host().unwrap_or_default().trim_matches(['[', ']']);
+    let is_loopback = host == "localhost" || host.parse::<std::net::IpAddr>().is_ok_and(|ip| ip.is_loopback());
+    let is_secure = url.scheme_str() == Some("https") || (url.scheme_str() == Some("http") && is_loopback);
+    ensure!(is_secure, "url {url} must use https, or http with a loopback address");
+    Ok(url)
+}
+
 fn build_connector(config: &WebhookConfig) -> Result<HttpsConnector<HttpConnector>> {
+    let timeout = Duration::from_secs(config.timeout_s);
+    let Some(path) = &config.ca_file else { return build_https_connector(None, timeout) };
+    let connector = build_https_connector(Some(&crate::files::read_text(path)?), timeout);
+    connector.with_context(|| format!("cannot read certificates from {}", path.display()))
+}
+
+/// It trusts the certificates in `ca_pem`, or else the public roots.
+pub(crate) fn build_https_connector(ca_pem: Option<&str>, timeout: Duration) -> Result<HttpsConnector<HttpConnector>> {
     let mut roots = rustls::RootCertStore::empty();
-    match &config.ca_file {
+    match ca_pem {
         None => roots.extend(webpki_roots::TLS_SERVER_ROOTS.iter().cloned()),
-        Some(path) => {
-            let describe = || format!("cannot read certificates from {}", path.display());
-            for certificate in CertificateDer::pem_slice_iter(crate::files::read_text(path)?.as_bytes()) {
-                roots.add(certificate.with_context(describe)?)?;
+        Some(text) => {
+            for certificate in CertificateDer::pem_slice_iter(text.as_bytes()) {
+                roots.add(certificate?)?;
             }
-            ensure!(!roots.is_empty(), "{} has no PEM certificate", path.display());
+            ensure!(!roots.is_empty(), "the text has no PEM certificate");
         }
     }
     #[expect(deprecated, reason = "ring is the only provider that builds without cmake")]
@@ -241,7 +253,7 @@ fn build_connector(config: &WebhookConfig) -> Result<HttpsConnector<HttpConnecto
         .with_safe_default_protocol_versions()?
         .with_root_certificates(roots)
         .with_no_client_auth();
-    let connector = build_tcp_connector(GaiResolver::new(), Duration::from_secs(config.timeout_s));
+    let connector = build_tcp_connector(GaiResolver::new(), timeout);
     Ok(HttpsConnectorBuilder::new().with_tls_config(tls).https_or_http().enable_http1().wrap_connector(connector))
 }
 

@@ -6,20 +6,24 @@ use futures::{StreamExt, stream::BoxStream};
 use homestate_api::{http::MemoryReservation, *};
 use homestate_authority::Authority;
 use homestate_core::{
-    DeviceId, HouseholdId, Principal, Role,
+    HouseholdId, Principal, Role, SignIn,
     contract::{self, ActionId, Cause, ContentHash},
     escrow,
     item::PreparedWrite,
-    recovery, request,
+    membership, recovery, request,
     scope::Scopes,
     token::ReadToken,
     view::ItemView,
 };
+use homestate_storage::HouseholdReader;
 use tokio::time::{Instant, timeout_at};
 use tokio_stream::wrappers::WatchStream;
 
 use super::scopes::resolve_request_id;
-use crate::{Node, NodeError};
+use crate::{
+    Node, NodeError,
+    admin::{CreateInvite, InviteCreated, issue_invite},
+};
 
 /// Enough rounds to expire every held action of a household.
 const MAX_DEADLINE_ROUNDS: usize = 10;
@@ -28,6 +32,9 @@ const MAX_DEADLINE_ROUNDS: usize = 10;
 pub(super) struct HouseholdBackend {
     pub node: Arc<Node>,
     pub household: HouseholdId,
+    pub principal: Principal,
+    /// Present if `principal` is a signed-in member.
+    pub sign_in: Option<Arc<SignIn>>,
     pub reservation: MemoryReservation,
     /// How long a submission or a status request waits for the decision, whatever its body says.
     pub decision_timeout: Option<Duration>,
@@ -35,13 +42,29 @@ pub(super) struct HouseholdBackend {
     pub content_hashes: Option<Vec<ContentHash>>,
 }
 
-pub(super) fn get_principal() -> Principal {
-    Principal::for_cloud(Role::Member)
-}
-
 impl HouseholdBackend {
     pub(super) async fn read_view<T>(&self, read: impl FnOnce(&mut dyn ItemView) -> Result<T>) -> Result<T> {
-        self.node.read_household(self.household, |log| Ok(read(log))).await?
+        self.read_log(|log| read(log)).await
+    }
+
+    /// Every read passes here, so that a member's has its scopes, and fails from its removal on.
+    pub(super) async fn read_log<T>(&self, read: impl FnOnce(&mut HouseholdReader<'_>) -> Result<T>) -> Result<T> {
+        let query = self.node.query_household(self.household, |reader| {
+            if self.sign_in.is_some() {
+                membership::sign_in::check_principal(reader, &self.principal)?;
+                reader.sign_in = self.sign_in.clone();
+            }
+            Ok(read(reader))
+        });
+        query.await?
+    }
+
+    async fn invite_device(&self, InviteDevice { expires_in_s }: InviteDevice) -> Result<DeviceInvite> {
+        self.node.check_archive_available(self.household).await?;
+        let request = CreateInvite { member: self.principal.member.clone(), role: self.principal.role, expires_in_s };
+        let InviteCreated { invite, expires_at_ms } =
+            issue_invite(&self.node, self.household, self.principal.clone(), request, None).await?;
+        Ok(DeviceInvite { invite, expires_at_ms })
     }
 
     async fn submit_writes(&self, write: Write) -> Result<WrittenTransaction> {
@@ -51,11 +74,11 @@ impl HouseholdBackend {
         let prepare_all = |view: &mut dyn ItemView| {
             // The tokens of a stored write may be from a log that a restore has lost, so its receipt comes first.
             if let Some(id) = &id
-                && let Some(versions) = recovery::find_stored_write(view, id)?
+                && let Some(versions) = recovery::find_stored_write(view, id, &self.principal)?
             {
                 return Ok(ControlFlow::Break(versions));
             }
-            let prepared = writes.into_iter().map(|write| prepare_write(view, write));
+            let prepared = writes.into_iter().map(|write| prepare_write(view, write, &self.principal));
             Ok(ControlFlow::Continue(prepared.collect::<Result<_>>()?))
         };
         let writes = match self.read_view(prepare_all).await? {
@@ -66,7 +89,7 @@ impl HouseholdBackend {
             Some(id) => request::Request::WriteOnce(id, writes),
             None => request::Request::Write(writes),
         };
-        match self.node.submit_request(self.household, get_principal(), request).await? {
+        match self.node.submit_request(self.household, self.principal.clone(), request).await? {
             request::Response::Written(versions) => Ok(WrittenTransaction { versions }),
             other => Err(NodeError::from_unexpected(other).into()),
         }
@@ -77,7 +100,11 @@ impl HouseholdBackend {
             self.node.check_archive_available(self.household).await?;
         }
         // It is not forwarded, because only this node's map has accepted the token.
-        match self.node.submit_at_leader(self.household, get_principal(), request::Request::Contract(request)).await? {
+        match self
+            .node
+            .submit_at_leader(self.household, self.principal.clone(), request::Request::Contract(request))
+            .await?
+        {
             request::Response::Contract(response) => Ok(response),
             other => Err(NodeError::from_unexpected(other).into()),
         }
@@ -93,12 +120,13 @@ impl HouseholdBackend {
     /// Fails if a new action would supersede another writer's version that it has not read.
     async fn check_overwrites(&self, action: &Action, session_reads: &[ReadToken]) -> Result<()> {
         let find_refusal =
-            |view: &mut dyn ItemView| find_overwrite(view, action, session_reads, &get_principal(), &|_| false);
+            |view: &mut dyn ItemView| find_overwrite(view, action, session_reads, &self.principal, &|_| false);
         if action.iter_writes().next().is_some()
             && let Some(refusal) = self.read_view(find_refusal).await?
         {
             let lookup = contract::Request::GetStatus { request_id: action.request_id.clone() };
-            if !is_saved_action(self.submit_contract_request(lookup).await, &action.request_id, DeviceId::CLOUD)? {
+            if !is_saved_action(self.submit_contract_request(lookup).await, &action.request_id, self.principal.device)?
+            {
                 return Err(refusal);
             }
         }
@@ -122,7 +150,7 @@ impl HouseholdBackend {
         let read_statuses = |view: &mut dyn ItemView| {
             actions
                 .iter()
-                .map(|action| Ok(contract::get_action_status(view, &action.request_id, DeviceId::CLOUD)?))
+                .map(|action| Ok(contract::get_action_status(view, &action.request_id, self.principal.device)?))
                 .collect()
         };
         Ok(GroupStatus::new(group_id, self.read_view(read_statuses).await?))
@@ -165,7 +193,7 @@ impl HouseholdBackend {
         content_hashes: Option<&[ContentHash]>,
         deadline: Instant,
     ) -> Result<ActionStatus> {
-        let (id, mut changes) = (ActionId::new(request_id, DeviceId::CLOUD), self.subscribe().await?);
+        let (id, mut changes) = (ActionId::new(request_id, self.principal.device), self.subscribe().await?);
         let read_status = |view: &mut dyn ItemView| {
             if let Some(hashes) = content_hashes
                 && let Some(record) = contract::get_record_or_hold(view, &id)?
@@ -173,7 +201,7 @@ impl HouseholdBackend {
             {
                 return Err(id.build_content_error().into());
             }
-            Ok(contract::get_action_status(view, request_id, DeviceId::CLOUD)?)
+            Ok(contract::get_action_status(view, request_id, self.principal.device)?)
         };
         loop {
             let status = self.read_view(read_status).await?;
@@ -200,12 +228,13 @@ impl HouseholdBackend {
 
     async fn get_action_status(&self, request_id: String) -> Result<ActionStatus> {
         if let Some(timeout) = self.decision_timeout {
-            let request_id = self.read_view(|view| resolve_request_id(view, &request_id)).await?;
+            let request_id =
+                self.read_view(|view| resolve_request_id(view, &request_id, self.principal.device)).await?;
             return self.wait_for_decision(&request_id, self.content_hashes.as_deref(), Instant::now() + timeout).await;
         }
         let read_status = |view: &mut dyn ItemView| {
-            let stored_id = resolve_request_id(view, &request_id)?;
-            Ok((contract::get_action_status(view, &stored_id, DeviceId::CLOUD).map_err(Error::from), stored_id))
+            let stored_id = resolve_request_id(view, &request_id, self.principal.device)?;
+            Ok((contract::get_action_status(view, &stored_id, self.principal.device).map_err(Error::from), stored_id))
         };
         match self.read_view(read_status).await? {
             (Ok(status), _) if status.state != ActionState::Held => Ok(status),
@@ -232,9 +261,8 @@ impl HouseholdBackend {
                 Response::Delete(Written { version: self.submit_writes(delete.into()).await?.versions[0] })
             }
             Request::Write(write) => Response::Write(self.submit_writes(write).await?),
-            Request::Changes(changes) => Response::Changes(
-                self.node.read_household(self.household, |log| Ok(list_changes(log, &changes))).await??,
-            ),
+            Request::Changes(changes) => Response::Changes(self.read_log(|log| list_changes(log, &changes)).await?),
+            Request::InviteDevice(request) => Response::InviteDevice(self.invite_device(request).await?),
             Request::SubmitAction(request) => Response::SubmitAction(self.submit_action(request).await?),
             Request::SubmitGroup(request) => Response::SubmitGroup(self.submit_group(request).await?),
             Request::ListApprovals(request) => Response::ListApprovals(self.list_approvals(request).await?),
@@ -252,13 +280,13 @@ impl HouseholdBackend {
                 let request = contract::Request::Refund { request_id, refund_id, amount };
                 Response::RefundAction(self.submit_contract_request(request).await?)
             }
-            request => self.read_view(|view| execute_read(view, request)).await?,
+            request => self.read_view(|view| execute_read(view, request, &self.principal)).await?,
         })
     }
 }
 
 /// Logs an error that names a file or a backup location, and removes those from its message.
-fn redact_paths(mut error: Error) -> Error {
+pub(crate) fn redact_paths(mut error: Error) -> Error {
     let is_path = |word: &str| word.starts_with('/') || word.contains("://");
     let is_node_error = matches!(error.code, ErrorCode::Internal | ErrorCode::Unavailable | ErrorCode::Conflict);
     if is_node_error && error.item.is_none() && error.message.split(' ').any(is_path) {
@@ -297,7 +325,7 @@ impl Backend for HouseholdBackend {
     }
 }
 
-fn execute_read(view: &mut dyn ItemView, request: Request) -> Result<Response> {
+fn execute_read(view: &mut dyn ItemView, request: Request, principal: &Principal) -> Result<Response> {
     Ok(match request {
         Request::Get(request) => Response::Get(get_item(view, &request)?),
         Request::List(request) => Response::List(list_items(view, &request)?),
@@ -313,47 +341,49 @@ fn execute_read(view: &mut dyn ItemView, request: Request) -> Result<Response> {
             Response::ListActions(contract::query_actions(view, &query, Vec::new())?)
         }
         Request::AuditAction(request) => {
-            let stored_id = resolve_request_id(view, &request.request_id)?;
-            let status = contract::get_action_status(view, &stored_id, DeviceId::CLOUD)?;
+            let stored_id = resolve_request_id(view, &request.request_id, principal.device)?;
+            let status = contract::get_action_status(view, &stored_id, principal.device)?;
             Response::AuditAction(contract::audit_action(view, status, None, None)?)
         }
-        Request::ExplainAction(ExplainAction { action }) => Response::ExplainAction(explain_action(view, &action)?),
+        Request::ExplainAction(ExplainAction { action }) => {
+            Response::ExplainAction(explain_action(view, &action, principal)?)
+        }
         _ => return Err(Error::new(ErrorCode::NotFound, "a cloud node does not serve this operation")),
     })
 }
 
 /// A write that commits between this and the request is not in the basis, so it stays as a conflict.
-fn prepare_write(view: &mut dyn ItemView, write: DecodedWrite) -> Result<PreparedWrite> {
-    write.check_overwrite(view, &get_principal(), &|_| false)?;
+fn prepare_write(view: &mut dyn ItemView, write: DecodedWrite, principal: &Principal) -> Result<PreparedWrite> {
+    write.check_overwrite(view, principal, &|_| false)?;
     let DecodedWrite { key, value, replaces, .. } = write;
     let item = view.get_versions(&key)?;
     let basis = match replaces {
         Some(token) => token.get_basis(view, &item)?,
-        None => view.get_implicit_basis(&item, DeviceId::CLOUD)?,
+        None => view.get_implicit_basis(&item, principal.device)?,
     };
     Ok(PreparedWrite { key, value, basis })
 }
 
 /// Checks the policy and the reads. An action that passes is held: only its submission is decided.
-fn explain_action(view: &mut dyn ItemView, action: &Action) -> Result<ActionStatus> {
-    let submission = action.prepare(view, DeviceId::CLOUD)?;
-    let id = ActionId::new(&action.request_id, DeviceId::CLOUD);
+fn explain_action(view: &mut dyn ItemView, action: &Action, principal: &Principal) -> Result<ActionStatus> {
+    let submission = action.prepare(view, principal.device)?;
+    let id = ActionId::new(&action.request_id, principal.device);
     Scopes::check_unique_id(view, &id, |_| false)?;
     if let Some(record) = contract::get_record_or_hold(view, &id)? {
         id.check_content(&record.content_hash, &submission.content_hash)?;
         return Ok(record.get_status(&id));
     }
-    submission.extension.relations.check_dependency_ids(view, DeviceId::CLOUD, |_| false)?;
+    submission.extension.relations.check_dependency_ids(view, principal.device, |_| false)?;
     let needs_approval =
         contract::get_kind_policy(view, &action.kind)?.is_some_and(|terms| terms.needs_approval(action.spend.as_ref()));
-    let (state, cause) = match contract::find_refusal(view, &get_principal(), &submission)? {
+    let (state, cause) = match contract::find_refusal(view, principal, &submission)? {
         Some(cause) => (ActionState::Refused, cause),
         None if needs_approval => {
             (ActionState::Held, Cause::new(Reason::NeedsApproval, "it would wait for an approver"))
         }
         None => (ActionState::Held, Cause::new(Reason::NeedsGate, "the policy, the reads and the grant allow it now")),
     };
-    Ok(ActionStatus::for_submission(&submission, DeviceId::CLOUD, state).with_cause(cause))
+    Ok(ActionStatus::for_submission(&submission, principal.device, state).with_cause(cause))
 }
 
 #[cfg(test)]

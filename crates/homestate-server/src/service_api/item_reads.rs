@@ -36,7 +36,7 @@ impl HouseholdBackend {
         let (base_bytes, mut max_item_bytes) =
             if is_paged { (PAGE_BYTES, PAGE_ITEM_BYTES) } else { (0, UNRESERVED_ITEM_BYTES) };
         loop {
-            let query = self.node.query_household(self.household, |reader| {
+            let query = self.read_log(|reader| {
                 reader.set_max_item_bytes(max_item_bytes, max_item_bytes == MAX_LOADED_ITEM_BYTES);
                 Ok((read(reader), reader.get_oversized_item_bytes(), reader.list_omitted_values()))
             });

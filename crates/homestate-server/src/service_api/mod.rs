@@ -1,7 +1,8 @@
 //! The HTTP API of the assistant's cloud service: the daemon's operations, for any household.
 //!
-//! The listener has checked the service token and forwarded the request to the household's leader.
-//! Every read follows a quorum barrier. The service is a principal with the member role.
+//! The listener has checked the token and forwarded the request to the household's leader.
+//! Every read follows a quorum barrier. The service is a principal with the member role, and a
+//! [JWT](crate::sign_in) is its member.
 
 mod backend;
 mod item_reads;
@@ -11,23 +12,24 @@ mod scopes;
 use std::sync::Arc;
 
 use axum::{
-    Json, Router,
+    Extension, Json, Router,
     extract::{Path, Request, State},
     http::StatusCode,
     response::{IntoResponse, Response},
     routing::{MethodRouter, any, get, post},
 };
 use homestate_api::{
-    Availability, Error, ErrorCode, Result,
-    http::{MemoryReservation, build_openapi_document, serve_operation},
+    Availability, Error, ErrorCode, MemberAccess, Result, find_operation,
+    http::{CHANGE_STREAM_PATH, MemoryReservation, build_openapi_document, serve_operation},
 };
+use homestate_core::{Principal, Role, SignIn, membership::sign_in::resolve_principal};
 
-pub(crate) use self::large_actions::LargeAction;
 use self::{
     backend::HouseholdBackend,
     large_actions::{STATUS_OPERATION, get_content_hashes, get_decision_timeout},
 };
-use crate::{Node, NodeError, rate_limit::RequestSource};
+pub(crate) use self::{backend::redact_paths, large_actions::LargeAction};
+use crate::{Node, NodeError, authentication::Caller, rate_limit::RequestSource};
 
 pub(crate) fn build_router() -> Router<Arc<Node>> {
     Router::new()
@@ -50,9 +52,23 @@ pub(crate) fn is_idempotent(path: &str, body: &[u8]) -> bool {
     !is_write || serde_json::from_slice(body).is_ok_and(|write: Identified| write.request_id.is_some())
 }
 
+fn check_caller(caller: &Caller, name: &str) -> Result<()> {
+    if name == CHANGE_STREAM_PATH {
+        return Ok(());
+    }
+    let descriptor = find_operation(Availability::DeviceAndCloud, name)?;
+    let token = match caller {
+        Caller::Service if descriptor.availability == Availability::SignIn => "a member's JWT",
+        Caller::Member(_) if descriptor.member_access == MemberAccess::Denied => "the service token",
+        _ => return Ok(()),
+    };
+    Err(Error::new(ErrorCode::PermissionDenied, format!("operation {name:?} needs {token}")))
+}
+
 async fn handle_operation(
     State(node): State<Arc<Node>>,
     Path((household, name)): Path<(String, String)>,
+    Extension(caller): Extension<Caller>,
     request: Request,
 ) -> Result<Response> {
     let household = household.parse()?;
@@ -61,7 +77,8 @@ async fn handle_operation(
         (MemoryReservation::from_extensions(request.extensions()), get_decision_timeout(request.headers()));
     // The status request of a large action has the route of its submission, if this node received that.
     let is_status = decision_timeout.is_some() && request.uri().path().ends_with(STATUS_OPERATION);
-    if !is_status && !node.admit_request(household, RequestSource::Service) {
+    let source = if matches!(caller, Caller::Service) { RequestSource::Service } else { RequestSource::Devices };
+    if !is_status && !node.admit_request(household, source) {
         let limit = node.config.admission.max_household_requests_per_second;
         let cause =
             format!("household {household} is above its limit of {limit} requests a second; nothing was changed");
@@ -69,7 +86,19 @@ async fn handle_operation(
     }
     let name = if is_status { STATUS_OPERATION } else { &name };
     let content_hashes = get_content_hashes(request.headers());
-    let backend = HouseholdBackend { node, household, reservation, decision_timeout, content_hashes };
+    check_caller(&caller, name)?;
+    let sign_in = match caller {
+        Caller::Service => None,
+        Caller::Member(token) => {
+            let claims = token.claims;
+            let principal = node.read_household(household, |log| resolve_principal(log, &claims.member, claims.role));
+            let principal = principal.await?;
+            Some(Arc::new(SignIn { principal, scopes: claims.scopes }))
+        }
+    };
+    let principal = sign_in.as_ref().map_or(Principal::for_cloud(Role::Member), |sign_in| sign_in.principal.clone());
+    let backend =
+        HouseholdBackend { node, household, principal, sign_in, reservation, decision_timeout, content_hashes };
     serve_operation(backend, Availability::DeviceAndCloud, name, request).await
 }
 
@@ -77,7 +106,7 @@ impl From<NodeError> for Error {
     fn from(error: NodeError) -> Self {
         match error {
             NodeError::Core(error) => error.into(),
-            NodeError::Unauthenticated => Self::new(ErrorCode::Unauthenticated, error),
+            NodeError::Unauthenticated | NodeError::InvalidToken(_) => Self::new(ErrorCode::Unauthenticated, error),
             NodeError::Conflict(_) => Self::new(ErrorCode::Conflict, error),
             NodeError::Unavailable(_) => Self::new(ErrorCode::Unavailable, error),
         }

@@ -1,4 +1,4 @@
-//! Converts the cloud service's actions to their stored form and back. It reads only the scopes whose audience has `cloud`.
+//! Converts the cloud service's actions to their stored form and back. It reads only the scopes that are open to the caller.
 //!
 //! A submission or a response that involves no scope is converted without a read of the household.
 
@@ -9,12 +9,12 @@ use homestate_core::{
     view::ItemView,
 };
 
-use super::backend::{HouseholdBackend, get_principal};
+use super::backend::HouseholdBackend;
 use crate::NodeError;
 
 /// Returns the stored form of a `REQUEST_ID` or `DEVICE:REQUEST_ID`.
-pub(super) fn resolve_request_id(view: &mut dyn ItemView, name: &str) -> Result<String> {
-    Ok(Scopes::load(view)?.resolve_recorded_id(view, name, DeviceId::CLOUD)?)
+pub(super) fn resolve_request_id(view: &mut dyn ItemView, name: &str, device: DeviceId) -> Result<String> {
+    Ok(Scopes::load(view)?.resolve_recorded_id(view, name, device)?)
 }
 
 fn list_statuses(response: &mut Response) -> &mut [ActionStatus] {
@@ -36,7 +36,7 @@ impl HouseholdBackend {
             request::Request::Scope(scope::Request::Create(ScopeRecord::new(rand::random(), &name, &members)?));
         loop {
             self.node.check_archive_available(self.household).await?;
-            match self.node.submit_request(self.household, get_principal(), request.clone()).await? {
+            match self.node.submit_request(self.household, self.principal.clone(), request.clone()).await? {
                 request::Response::Scope(scope::Response::KeyStored) => {}
                 request::Response::Scope(scope::Response::Created(record)) => {
                     return self.read_view(|view| ScopeInfo::read(view, &record)).await;
@@ -61,13 +61,13 @@ impl HouseholdBackend {
         if action.scope.is_none() && action.depends_on.is_empty() {
             return Ok(Scope::default().encode_action(action)?);
         }
-        self.read_view(|view| Ok(Scopes::encode_action(view, action, DeviceId::CLOUD, |_| false)?)).await
+        self.read_view(|view| Ok(Scopes::encode_action(view, action, self.principal.device, |_| false)?)).await
     }
 
     /// Replaces `name` with its stored form. Returns the action's scope and its stored request id.
     async fn resolve_action(&self, name: &mut String) -> Result<(Scope, String)> {
         self.read_view(|view| {
-            *name = resolve_request_id(view, name)?;
+            *name = resolve_request_id(view, name, self.principal.device)?;
             let (scope, stored_id) = Scopes::load(view)?.find_action_scope(name)?;
             Ok((scope, stored_id.to_owned()))
         })

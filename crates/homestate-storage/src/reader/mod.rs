@@ -92,7 +92,7 @@ impl HouseholdHandle {
     fn lock_cache(&self, kind: CacheKind) -> Result<HouseholdReader<'_>> {
         let cache = &self.household.caches[kind as usize];
         let slot = cache.try_lock().unwrap_or_else(|| call_blocking(self.node.options.run_blocking, || cache.lock()));
-        let mut reader = HouseholdReader { handle: self, kind, slot, oversized_item_bytes: None };
+        let mut reader = HouseholdReader { handle: self, kind, slot, oversized_item_bytes: None, sign_in: None };
         if let Err(error) = self.refresh_cache(kind, &mut reader.slot) {
             reader.slot.log = None;
             return Err(self.node.report_error(self.get_id(), error));
@@ -139,6 +139,8 @@ pub struct HouseholdReader<'a> {
     kind: CacheKind,
     slot: MutexGuard<'a, CacheSlot>,
     oversized_item_bytes: Option<usize>,
+    /// The member for whom this view is read.
+    pub sign_in: Option<std::sync::Arc<homestate_core::SignIn>>,
 }
 
 impl Drop for HouseholdReader<'_> {
@@ -198,6 +200,10 @@ impl HouseholdReader<'_> {
 }
 
 impl ItemView for HouseholdReader<'_> {
+    fn get_sign_in(&self) -> Option<&homestate_core::SignIn> {
+        self.sign_in.as_deref()
+    }
+
     fn get_household(&self) -> HouseholdId {
         self.handle.get_id()
     }

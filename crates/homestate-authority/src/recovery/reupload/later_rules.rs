@@ -73,7 +73,7 @@ pub(super) struct Principals(FxHashMap<DeviceId, Principal>);
 
 impl Principals {
     pub fn load(overlay: &mut Overlay<'_>) -> Result<Self> {
-        let devices = membership::list_devices(overlay)?;
+        let devices = membership::list_devices_and_sign_ins(overlay)?;
         let principals =
             devices.iter().map(|record| record.get_principal()).chain([Principal::for_cloud(Role::Member)]);
         Ok(Self(principals.map(|principal| (principal.device, principal)).collect()))

@@ -483,7 +483,7 @@ fn list_removal_positions(
     is_selected: impl Fn(Position, i64) -> bool,
 ) -> Result<FxHashMap<DeviceId, Position>> {
     let mut positions = FxHashMap::default();
-    for record in membership::list_devices(overlay)? {
+    for record in membership::list_devices_and_sign_ins(overlay)? {
         let Some(time_ms) = record.removed_at_ms else { continue };
         let versions = membership::get_device_item(overlay, record.device)?.versions;
         let position = versions.iter().filter_map(|live| live.position).max();

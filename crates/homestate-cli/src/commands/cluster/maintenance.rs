@@ -22,8 +22,8 @@ const CLOCK_TIMEOUT_S: u32 = 5;
 pub struct RotateTokenArgs {
     #[command(flatten)]
     cluster: ClusterArgs,
-    /// The API whose token changes
-    #[arg(value_parser = ["admin", "service"])]
+    /// The API whose token changes. The first rotation of `provisioning` creates that token
+    #[arg(value_parser = ["admin", "service", "provisioning"])]
     api: String,
     /// Refuse the old token. Run it once every client has the new one
     #[arg(long)]

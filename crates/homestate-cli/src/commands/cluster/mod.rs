@@ -1,6 +1,7 @@
 //! `homestate cluster`: creates, runs and operates a cluster.
 
 mod archive;
+mod auth;
 mod backup;
 mod maintenance;
 mod nodes;
@@ -50,6 +51,8 @@ pub enum Command {
     RevokeNode(nodes::RevokeArgs),
     /// Accept a new token beside the old one, and with --finish refuse the old one. No node restarts
     RotateToken(maintenance::RotateTokenArgs),
+    /// Accept an issuer's JWTs at the service API, each as one member of one household
+    SetAuth(auth::Args),
     /// Replace the key that signs device certificates. Offline devices renew when they return
     ReplaceDeviceIssuer(maintenance::ReplaceIssuerArgs),
     /// Assert that this machine's clock is right, so that cluster time jumps ahead to it. It cannot be undone
@@ -134,6 +137,7 @@ pub fn run_command(command: Command) -> Result<Output> {
             Command::ReissueNode(args) => nodes::reissue_node(args).await,
             Command::RevokeNode(args) => nodes::revoke_node(args).await,
             Command::RotateToken(args) => maintenance::rotate_token(args).await,
+            Command::SetAuth(args) => auth::set_auth(args).await,
             Command::ReplaceDeviceIssuer(args) => maintenance::replace_device_issuer(args).await,
             Command::ConfirmClock(cluster) => maintenance::confirm_clock(&cluster.build_client()?).await,
             Command::AddShards(args) => shards::add_shards(args).await,

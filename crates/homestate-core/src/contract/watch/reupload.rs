@@ -5,8 +5,7 @@ use super::{
     storage::{StoredWatch, list_watches},
 };
 use crate::{
-    DeviceId, Position, Result, Version, batch::WriteHeader, contract::ContestedCause, restore::Reuploads,
-    view::ItemView,
+    Position, Result, Version, batch::WriteHeader, contract::ContestedCause, restore::Reuploads, view::ItemView,
 };
 
 #[derive(Debug)]
@@ -47,11 +46,11 @@ impl ReuploadWatches {
                 true => (watch.position + 1, watch.cause),
                 false => (Position::MAX, ContestedCause::Unverifiable),
             };
-            let is_contested = !is_compared && write.contests(DeviceId::CLOUD, &watch.reads, commit_position);
+            let is_contested = !is_compared && write.contests(watch.id.device, &watch.reads, commit_position);
             if is_contested {
                 let mut writes = ContestingWrites::default();
                 writes.add_write(write.key, write);
-                self.contested.insert(*write_position, (watch.request_id.clone(), cause, writes));
+                self.contested.insert(*write_position, (watch.id.clone(), cause, writes));
             }
             !is_contested
         });

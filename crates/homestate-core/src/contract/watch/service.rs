@@ -94,10 +94,10 @@ impl ServiceWatches {
             let selectors = SelectorSet::for_reads(watches.iter().flat_map(|&stored| &stored.watch.reads));
             visit_writes(transaction, &selectors, &mut |write| {
                 watches.retain(|StoredWatch { watch, write_position, .. }| {
-                    if !write.contests(DeviceId::CLOUD, &watch.reads, watch.position + 1) {
+                    if !write.contests(watch.id.device, &watch.reads, watch.position + 1) {
                         return true;
                     }
-                    let build_entry = || (watch.request_id.clone(), watch.cause, Default::default());
+                    let build_entry = || (watch.id.clone(), watch.cause, Default::default());
                     let (_, _, writes) = contested.entry(*write_position).or_insert_with(build_entry);
                     writes.add_write(write.key, write);
                     !writes.is_full()
@@ -177,12 +177,7 @@ impl ServiceWatches {
                 break;
             }
             for stored in watches {
-                contest_action(
-                    transaction,
-                    &stored.watch.request_id,
-                    ContestedCause::Unverifiable,
-                    Default::default(),
-                )?;
+                contest_action(transaction, &stored.watch.id, ContestedCause::Unverifiable, Default::default())?;
             }
             queue.delete_first_entry(transaction)?;
         }

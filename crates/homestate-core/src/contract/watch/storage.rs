@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::WATCH_DURATION_MS;
 use crate::{
     DeviceId, Position, Result, Version,
-    contract::ContestedCause,
+    contract::{ActionId, ContestedCause},
     item::Item,
     membership::synced_position::get_synced_position,
     request::Context,
@@ -29,7 +29,7 @@ const MAX_WATCHED_NAME_BYTES: usize = 16 << 10;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Watch {
-    pub request_id: String,
+    pub id: ActionId,
     pub reads: Vec<Read>,
     /// The commit is visible from the next position on.
     pub position: Position,
@@ -39,11 +39,13 @@ pub(super) struct Watch {
 }
 
 impl system::SystemValue for Watch {
-    const FORMAT_VERSION: u8 = 2;
+    const FORMAT_VERSION: u8 = 3;
 
-    fn decode_older(_version: u8, document: &[u8]) -> Result<Self> {
-        let (request_id, reads, position, committed_at_ms) = postcard::from_bytes(document)?;
-        Ok(Self { request_id, reads, position, committed_at_ms, cause: ContestedCause::Write })
+    fn decode_older(version: u8, document: &[u8]) -> Result<Self> {
+        let ((request_id, reads, position, committed_at_ms), rest): ((&str, _, _, _), _) =
+            postcard::take_from_bytes(document)?;
+        let cause = if version == 1 { ContestedCause::Write } else { postcard::from_bytes(rest)? };
+        Ok(Self { id: ActionId::new(request_id, DeviceId::CLOUD), reads, position, committed_at_ms, cause })
     }
 }
 
@@ -66,9 +68,9 @@ pub(super) struct StoredWatch {
     pub write_position: Position,
 }
 
-/// Returns the request id in the `value` of a watch's write.
-pub fn decode_watched_id(value: &[u8]) -> Result<String> {
-    system::decode_value::<Watch>(value).map(|watch| watch.request_id)
+/// Returns the action in the `value` of a watch's write.
+pub fn decode_watched_id(value: &[u8]) -> Result<ActionId> {
+    system::decode_value::<Watch>(value).map(|watch| watch.id)
 }
 
 /// Returns the watches of a slot or an entry of the queue, with positions of this log. A restore can leave several.
@@ -179,10 +181,10 @@ impl Queue {
     }
 }
 
-/// Starts watching the reads of an action that the service has committed against `position`.
+/// Starts watching the reads of an action that a principal without a store has committed against `position`.
 pub(in crate::contract) fn add_watch(
     context: &mut Context<'_>,
-    request_id: &str,
+    id: &ActionId,
     reads: &ReadSet,
     position: Position,
 ) -> Result<()> {
@@ -193,7 +195,7 @@ pub(in crate::contract) fn add_watch(
     } else {
         (reads.iter().cloned().collect(), ContestedCause::Write)
     };
-    let watch = Watch { request_id: request_id.to_owned(), reads, position, committed_at_ms: context.now_ms, cause };
+    let watch = Watch { id: id.clone(), reads, position, committed_at_ms: context.now_ms, cause };
     let sequence = get_watch_count(context.transaction)?;
     if sequence >= MAX_WATCHED_ACTIONS as u64 {
         Queue::take_slot(context.transaction, sequence, context.now_ms)?;

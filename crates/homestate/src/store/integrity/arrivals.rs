@@ -227,7 +227,8 @@ pub(super) fn list_drained_devices(
     arrivals: &Arrivals,
 ) -> Result<BTreeSet<DeviceId>> {
     let mut devices = BTreeSet::from([transaction.store.get_principal().device, DeviceId::CLOUD]);
-    devices.extend(membership::list_removed_devices(transaction)?);
+    let records = membership::list_devices_and_sign_ins(transaction)?.into_iter();
+    devices.extend(records.filter(|record| record.is_removed() || record.is_sign_in()).map(|record| record.device));
     for &author in &arrivals.unchecked_authors {
         // A corrupt id never syncs, and cannot be removed.
         if membership::get_device(transaction, author)?.is_none() {

@@ -1,0 +1,86 @@
+//! Members who use the cloud's API with a sign-in token, and have no store.
+//!
+//! Such a member is a principal with a device id that derives from its name, so it has its own request ids and its writes
+//! have an author. Its record is a device's, so a removal and a restore treat it as one. [`super::list_devices`] omits it:
+//! it holds no escrow, approves nothing, and nothing waits for its sync.
+
+use super::{
+    DeviceRecord, get_device, get_household, list_devices, list_devices_and_sign_ins, list_invites,
+    records::build_device_key,
+};
+use crate::{
+    DeviceId, Error, Principal, Result, Role,
+    limits::MAX_DEVICES_PER_HOUSEHOLD,
+    system,
+    view::{ItemView, Transaction},
+};
+
+fn build_removal_error(member: &str) -> Error {
+    Error::PermissionDenied(format!("member {member:?} was removed from the household"))
+}
+
+/// Returns the lowest generation of the sign-in of `member` that is not removed, and its record.
+fn find_generation(view: &mut dyn ItemView, member: &str) -> Result<(u8, Option<DeviceRecord>)> {
+    for generation in 0..=u8::MAX {
+        let record = get_device(view, DeviceId::for_sign_in(member, generation))?;
+        if !record.as_ref().is_some_and(DeviceRecord::is_removed) {
+            return Ok((generation, record));
+        }
+    }
+    Err(build_removal_error(member))
+}
+
+/// Fails for a removed member, unless the operator has invited that name again. The new member has another id.
+pub fn resolve_principal(view: &mut dyn ItemView, member: &str, role: Role) -> Result<Principal> {
+    let (generation, record) = find_generation(view, member)?;
+    if generation > 0
+        && record.is_none()
+        && !list_devices(view)?.iter().any(|device| device.member == member && !device.is_removed())
+        && !list_invites(view)?.iter().any(|invite| invite.member == member && invite.redeemed_by.is_none())
+    {
+        return Err(build_removal_error(member));
+    }
+    Ok(Principal { device: DeviceId::for_sign_in(member, generation), member: member.to_owned(), role })
+}
+
+/// Returns the record of the signed-in `principal`, if it has one. Fails if it was removed since [`resolve_principal`].
+pub fn check_principal(view: &mut dyn ItemView, principal: &Principal) -> Result<Option<DeviceRecord>> {
+    match get_device(view, principal.device)? {
+        Some(record) if record.is_removed() => Err(build_removal_error(&principal.member)),
+        record => Ok(record),
+    }
+}
+
+fn build_record(Principal { device, member, role }: Principal, now_ms: i64) -> DeviceRecord {
+    let name = "sign-in".to_owned();
+    // No key has this hash.
+    DeviceRecord { device, name, member, role, key_hash: [u8::MAX; 32], enrolled_at_ms: now_ms, removed_at_ms: None }
+}
+
+/// Precedes each request of the signed-in `principal`. A restore checks its writes against the recorded role.
+pub fn record_principal(transaction: &mut dyn Transaction, principal: &Principal, now_ms: i64) -> Result<()> {
+    match check_principal(transaction, principal)? {
+        Some(record) if record.role == principal.role => return Ok(()),
+        Some(_) => {}
+        None => {
+            get_household(transaction)?.ok_or_else(|| Error::NotFound("the household".to_owned()))?;
+            let mut records = list_devices_and_sign_ins(transaction)?;
+            records.retain(|record| record.is_sign_in() && !record.is_removed());
+            if records.len() >= MAX_DEVICES_PER_HOUSEHOLD {
+                return Err(Error::PermissionDenied(format!(
+                    "{MAX_DEVICES_PER_HOUSEHOLD} members of the household have signed in, the limit; remove one first"
+                )));
+            }
+        }
+    }
+    system::write_value(transaction, &build_device_key(principal.device), &build_record(principal.clone(), now_ms))
+}
+
+/// Returns the record whose removal refuses the tokens of `member`, also if that member has never used one.
+pub fn find_removable_record(view: &mut dyn ItemView, member: &str, now_ms: i64) -> Result<Option<DeviceRecord>> {
+    let principal = match resolve_principal(view, member, Role::Member) {
+        Err(Error::PermissionDenied(_)) => return Ok(None),
+        result => result?,
+    };
+    Ok(Some(get_device(view, principal.device)?.unwrap_or_else(|| build_record(principal, now_ms))))
+}

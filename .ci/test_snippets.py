@@ -53,6 +53,7 @@ SETUP_SCRIPTS = {
     "docs/checker.md": f"mkdir OUT; cp -r '{REPOSITORY}/crates/homestate-check/tests/fixtures' OUT/history",
     "docs/console.md": QUICK_START,
     "docs/contracts.md": QUICK_START + "ln -s /bin/true book-flight",
+    "docs/erasure.md": QUICK_START,
     "docs/escrow.md": QUICK_START
     + CREATE_INVITE
     + 'for name in watch phone; do homestate join --dir $name --name $name "$(create_invite)"; done',

@@ -213,9 +213,13 @@ impl Evaluator<'_> {
     /// nothing.
     pub fn update_activations(&mut self, sessions: &mut [&mut Session], idle_timeout_ms: u64) -> Result<()> {
         let ArchiveProgress::Through(archived_position) = self.archive_progress else { return Ok(()) };
-        for session in sessions.iter_mut().filter(|session| session.is_withheld(self.archive_progress)) {
+        let archive_progress = self.archive_progress;
+        for session in sessions.iter_mut().filter(|session| session.is_withheld(archive_progress)) {
             let (store, generation) = session.archive_wait.identity.expect("a withheld session has sent Hello");
-            self.find_rejection(store.device, generation).into_iter().for_each(|reason| session.close(reason));
+            match self.find_rejection(store.device, generation) {
+                Some(CloseReason::DeviceRemoved) => self.close_removed_session(session)?,
+                rejection => rejection.into_iter().for_each(|reason| session.close(reason)),
+            }
         }
         let household = &mut *self.household;
         let activations = match &mut household.activations {

@@ -10,8 +10,8 @@ use homestate_core::{
 };
 
 use super::{
-    continuation, download::RecentWrites, held::HeldActions, ingest::MarkerRules, overlay::Overlay,
-    partial_uploads::PartialUploads, recovery::Recovery, summary_scheduler::SummaryScheduler,
+    continuation, download::RecentWrites, erasure::ErasureState, held::HeldActions, ingest::MarkerRules,
+    overlay::Overlay, partial_uploads::PartialUploads, recovery::Recovery, summary_scheduler::SummaryScheduler,
 };
 
 /// The system items that every round needs.
@@ -26,6 +26,7 @@ pub(crate) struct Household {
     pub partial_uploads: PartialUploads,
     pub recent_writes: RecentWrites,
     pub recovery: Recovery,
+    pub erasure: ErasureState,
     pub leaves: Leaves,
     /// Loaded by the first round with an archive.
     pub activations: Option<Activations>,
@@ -41,13 +42,16 @@ pub(crate) struct Household {
 
 impl Household {
     pub fn load(view: &mut Overlay<'_>) -> Result<Self> {
+        let recovery = Recovery::load(view)?;
         Ok(Self {
-            recovery: Recovery::load(view)?,
+            erasure: ErasureState::load(view, recovery.state.is_held())?,
+            recovery,
             leaves: read_leaves(view)?,
             activations: None,
             pending_grant_position: escrow::find_pending_grant(view, 0)?,
             marker_rules: MarkerRules {
                 positioned_versions: Default::default(),
+                fork: None,
                 purge_horizon: system::get_purge_horizon(view)?,
                 removed_devices: membership::list_removed_devices(view)?,
                 policy: Default::default(),

@@ -13,6 +13,7 @@ use homestate_core::{
     batch::{Batch, Operation, WriteHeader},
     contract::{self, Policy, repetition::Repetitions},
     delegation::{Delegation, DelegationScope},
+    erasure::{self, Erasures},
     knowledge::VersionVector,
     membership,
     replaced_values::restore_withheld_values,
@@ -40,6 +41,23 @@ pub(super) struct MarkerRules {
     pub policy: OnceCell<Policy>,
     /// In a reupload, the writes to which the lost log gave a position.
     pub positioned_versions: VersionVector,
+    /// In a reupload, the end of the log that the uploader shares with this one.
+    pub fork: Option<Position>,
+}
+
+impl MarkerRules {
+    /// Returns a position through which the writer of `header` had seen this log.
+    fn get_seen_position(&self, header: &WriteHeader<'_>) -> Position {
+        self.fork.map_or(header.read_position, |fork| fork.min(header.read_position))
+    }
+
+    /// Reports whether the writer of `header` may have missed an erasure of its key, and no lost log has judged that.
+    fn may_miss_erasure(&self, erasures: &Erasures, header: &WriteHeader<'_>) -> bool {
+        erasures.find_last(header.key).is_some_and(|erasure| {
+            self.get_seen_position(header) < erasure.position
+                && ![erasure.version, header.version].iter().all(|version| self.positioned_versions.contains(*version))
+        })
+    }
 }
 
 /// Checks the writes of one batch against the scopes' audiences, and against the policy's `writers`, of which their device may
@@ -104,6 +122,7 @@ pub(super) fn ingest_batch(
     let (mut next_transaction_index, mut reports) = (0, UploadedReports::default());
     let (mut repetitions, mut scope) = (Repetitions::default(), DelegationScope::default());
     let (mut skipped, mut overwritten) = (SkippedWrites::load(overlay)?, Vec::new());
+    let (erasure_horizon, mut erasures) = (erasure::get_horizon(overlay)?, None);
     batch.visit_writes(|entry, value| {
         let (header, transaction_index) = (entry.header, next_transaction_index);
         if header.ends_transaction {
@@ -127,7 +146,12 @@ pub(super) fn ingest_batch(
             rules.removed_devices.contains(&header.device) || writers.is_forbidden(overlay, &header)?;
         let predecessors = header.supersedes.iter().filter(|version| !is_unauthorized && skipped.contains(**version));
         overwritten.extend(predecessors.map(|version| (header.key.to_owned(), *version)));
-        let may_hide_delete = header.operation != Operation::Delete && header.read_position < rules.purge_horizon;
+        if erasures.is_none() && rules.get_seen_position(&header) < erasure_horizon {
+            erasures = Some(Erasures::load_after(overlay, 0)?);
+        }
+        let may_hide_delete = header.operation != Operation::Delete
+            && (header.read_position < rules.purge_horizon
+                || erasures.as_ref().is_some_and(|erasures| rules.may_miss_erasure(erasures, &header)));
         if is_unauthorized || may_hide_delete {
             let (key, supersedes) = (header.key.to_owned(), header.supersedes.to_vec());
             let (version, operation) = (header.version, header.operation);

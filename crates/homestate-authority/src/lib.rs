@@ -19,6 +19,7 @@ mod continuation;
 pub mod dispatcher;
 mod download;
 mod downtime;
+mod erasure;
 mod held;
 mod hello;
 mod household;
@@ -27,6 +28,7 @@ mod item_cache;
 mod leaves;
 mod maintenance;
 mod markers;
+mod members;
 mod overlay;
 mod partial_uploads;
 mod probe;
@@ -164,6 +166,7 @@ impl Authority {
             match &message {
                 Message::Hello(hello) => {
                     session.archive_wait.record_hello(session.principal.device, hello);
+                    session.opening = hello.reupload.is_none().then_some((hello.knowledge.cursor, hello.restore_id));
                     session.probe.set_round_trip_ms(hello.round_trip_ms);
                 }
                 Message::Pong { id, .. } if *id != returning_holder::PING_ID => return,
@@ -205,6 +208,7 @@ impl Authority {
             false => !session.inbox.is_empty(),
         };
         self.is_merging()
+            || self.is_erasing()
             || self.is_timer_due(now_ms)
             || self.sessions.values().map(Box::as_ref).any(has_input)
             || self
@@ -258,6 +262,7 @@ impl Authority {
         household.is_clock_unconfirmed = self.is_clock_unconfirmed;
         match household.recovery.get_mode() {
             HouseholdMode::Merging => return self.prepare_merge_round(overlay).map(Some),
+            _ if household.erasure.has_jobs => return self.prepare_erasure_round(overlay).map(Some),
             // A reported policy or removal may forbid a delete of the hold, and the recheck flags only live writes.
             HouseholdMode::AwaitingReports => {}
             HouseholdMode::Serving => {
@@ -299,7 +304,7 @@ impl Authority {
             evaluator.mark_contested_actions()?;
         }
         evaluator.clean_up_watches()?;
-        sessions.iter_mut().for_each(|session| session.close_if_removed(evaluator.household));
+        sessions.iter_mut().try_for_each(|session| evaluator.close_removed_session(session))?;
         // A removal or an override in this round deactivates stores.
         evaluator.update_activations(&mut sessions, self.store_idle_timeout_ms)?;
 
@@ -322,6 +327,7 @@ impl Authority {
         if is_timer_due || (overlay.get_write_count() > decision_write_count && overlay.has_system_writes()) {
             household.deadline_ms = contract::get_next_deadline_ms(&mut overlay)?;
         }
+        household.erasure.finish_round(&mut overlay, household.recovery.state.is_held())?;
         household.record_unfinished_step(&mut overlay)?;
         household.summary_scheduler.record_head(&mut overlay, self.summary_age_ms)?;
         quota_enforcer.record_round(&overlay);
@@ -384,8 +390,15 @@ impl Authority {
         if recovery.get_mode() == HouseholdMode::Merging || log.get_head()?.position < recovery.repair_horizon {
             return Ok(None);
         }
+        let erasure = &household.erasure;
+        if erasure.has_jobs || (erasure.horizon > 0 && log.get_head()?.position < erasure.horizon) {
+            return Ok(None);
+        }
         if download.log_sender.get_sent_position() < recovery.repair_horizon {
             download.log_sender.start_staging();
+        }
+        if download.log_sender.get_sent_position() < erasure.horizon {
+            download.log_sender.omit_erased(log, erasure.horizon)?;
         }
         let message = download.poll_message(log, self.now_ms, self.archive_progress, household.has_leaf())?;
         session.probe.record_download(message.as_ref().map_or(0, Message::get_bulk_bytes), self.now_ms);

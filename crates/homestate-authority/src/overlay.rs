@@ -6,6 +6,7 @@ use bytes::Bytes;
 use homestate_core::{
     ActorId, Cursor, DeviceId, EpochId, Error, Knowledge, Position, Result, Version,
     batch::{Batch, BatchBuilder, Operation, WriteHeader, find_entries},
+    erasure::Erasures,
     item::{CausalContext, Item, LiveVersion, PreparedWrite},
     log::HouseholdLog,
     record::{Append, Positions, Record},
@@ -321,7 +322,7 @@ impl<'a> Overlay<'a> {
     }
 
     /// An actor belongs to one device. Both ids are random, and no epoch survives a restart.
-    fn get_actor(&self, device: DeviceId) -> ActorId {
+    pub fn get_actor(&self, device: DeviceId) -> ActorId {
         ActorId::for_authority(self.epoch, device)
     }
 
@@ -488,8 +489,9 @@ impl Transaction for Overlay<'_> {
     fn write(&mut self, write: PreparedWrite) -> Result<Version> {
         let operation = if write.value.is_some() { Operation::Put } else { Operation::Delete };
         if operation == Operation::Put
-            && write.basis.read_position < self.purge_horizon
             && !is_system_key(&write.key)
+            && (write.basis.read_position < self.purge_horizon
+                || Erasures::load_after(self, write.basis.read_position)?.covers(&write.key, 0))
             && !self.has_superseded_value(&write.key, &write.basis.supersedes)?
         {
             self.add_marker(write.key.clone(), None)?;

@@ -84,6 +84,13 @@ impl PartialUploads {
         self.discard_upload(overlay, (device, Content::Manifest))
     }
 
+    /// Discards every device's partial message. A manifest has no key and no value.
+    pub fn discard_messages(&mut self, overlay: &mut Overlay<'_>) -> Result<()> {
+        let slots = Vec::from_iter(self.stored.keys().chain(self.unstored.keys()).copied());
+        let mut messages = slots.into_iter().filter(|(_, content)| *content == Content::Message);
+        messages.try_for_each(|slot| self.discard_upload(overlay, slot))
+    }
+
     /// Returns `message` if it is whole, or the message that it completes.
     pub fn receive(
         &mut self,

@@ -18,7 +18,7 @@ use super::{
     ingest,
     overlay::Overlay,
     quota_enforcer::{QuotaEnforcer, Restriction},
-    recovery::{HouseholdMode, discard_uploads},
+    recovery::HouseholdMode,
     session::{Phase, Session},
     shared_scan::SharedScan,
 };
@@ -270,14 +270,15 @@ impl<'a> Evaluator<'a> {
                     membership::Request::Enroll { device, .. } => Some(device),
                     _ => None,
                 };
+                let removed_device = match request {
+                    membership::Request::RemoveDevice { device } => Some(device),
+                    _ => None,
+                };
                 let handle = |context: &mut Context<'_>| enrollment::handle_request(context, request);
                 let response = self.run_restricted_step(principal, restriction, handle)?;
                 // A repeated join need not make a leaf again.
                 enrolled_device.map_or(Ok(()), |device| self.set_leaf(device, false))?;
-                let removed_devices = membership::list_removed_devices(&mut self.overlay)?;
-                discard_uploads(&mut self.overlay, &removed_devices)?;
-                self.household.marker_rules.removed_devices = removed_devices;
-                self.household.recovery.reload_state(&mut self.overlay)?;
+                self.record_removals(removed_device.as_slice())?;
                 Ok(Response::Membership(response))
             }
             _ if self.overlay.get_head_position() == 0 => Err(Error::NotFound("the household".to_owned())),
@@ -297,6 +298,7 @@ impl<'a> Evaluator<'a> {
             Request::Write(writes) => self.save_writes(principal, None, writes),
             Request::WriteOnce(id, writes) => self.save_writes(principal, Some(id), writes),
             Request::Scope(request) => self.evaluate_scope_request(principal, request).map(Response::Scope),
+            Request::Erasure(request) => self.evaluate_erasure_request(principal, request).map(Response::Erasure),
             Request::Compare(page) => page.compare(&mut self.overlay).map(Response::Compared),
             Request::DeclareLeaf(device) if principal.device == DeviceId::CLOUD => {
                 self.set_leaf(device, true).map(|()| Response::Done)

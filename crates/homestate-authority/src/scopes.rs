@@ -5,6 +5,7 @@
 
 use homestate_core::{
     Error, Principal, Result,
+    erasure::DeletedScope,
     limits::validate_size,
     membership,
     scope::{self, MAX_SCOPES, Request, Response, ScopeId, ScopeKey, ScopeRecord, StoredScopeKey},
@@ -27,9 +28,11 @@ impl Evaluator<'_> {
                 for returned in keys.iter().filter(|returned| returned.record.includes_principal(principal)) {
                     let (view, id) = (&mut self.overlay, returned.record.id);
                     // A record with this id and another audience must not get the key.
-                    let is_logged = scope::get_scope(view, id)?.as_ref() == Some(&returned.record);
-                    if is_logged && StoredScopeKey::load(view, id)?.is_none() {
-                        let value = system::encode_value(returned)?;
+                    let logged = scope::get_scope(view, id)?.filter(|logged| logged.descends_from(&returned.record));
+                    if let Some(record) = logged
+                        && StoredScopeKey::load(view, id)?.is_none()
+                    {
+                        let value = system::encode_value(&StoredScopeKey { record, key: returned.key })?;
                         view.replace_authority_only_item(&StoredScopeKey::build_key(id), Some(value))?;
                     }
                 }
@@ -50,6 +53,9 @@ impl Evaluator<'_> {
 
     fn create_scope(&mut self, principal: &Principal, record: ScopeRecord) -> Result<Response> {
         record.validate()?;
+        if DeletedScope::load(&mut self.overlay, record.id)?.is_some() {
+            return Err(Error::NotFound(format!("scope {:?}, which was deleted", record.name)));
+        }
         let scopes = scope::list_scopes(&mut self.overlay)?;
         let has_name = |known: &&ScopeRecord| known.name.split('~').next() == Some(&record.name);
         if let Some(known) = scopes.iter().find(|known| known.id == record.id || has_name(known)) {

@@ -3,19 +3,19 @@
 use std::collections::VecDeque;
 
 use homestate_core::{
-    DeviceId, Position, Principal, Result,
+    Cursor, DeviceId, Position, Principal, Result,
     batch::Batch,
     contract,
     knowledge::VersionVector,
     request::Request,
-    restore::ArchiveProgress,
+    restore::{ArchiveProgress, RestoreId},
     sync::{get_seen, manifest::ManifestReceiver},
     view::ItemView,
     wire::{CloseReason, FragmentKind, Message},
 };
 
 use super::{
-    Authority, Household, SessionId, archive::ArchiveWait, download::Download, markers::CopiedVersions, probe::Probe,
+    Authority, SessionId, archive::ArchiveWait, download::Download, markers::CopiedVersions, probe::Probe,
     recovery::Upload,
 };
 
@@ -51,6 +51,8 @@ pub(super) struct Session {
     /// Present from a reference to a manifest until its `Hello` is rebuilt.
     pub manifest_receiver: Option<Box<ManifestReceiver>>,
     pub download: Option<Download>,
+    /// The cursor and the last restore of the last `Hello`, unless its store is rewound.
+    pub opening: Option<(Cursor, RestoreId)>,
     /// The requests to answer before the download starts.
     pub awaited_request_count: u32,
     /// When `Hello` was evaluated.
@@ -108,6 +110,7 @@ impl Session {
             outbox: VecDeque::new(),
             manifest_receiver: None,
             download: None,
+            opening: None,
             awaited_request_count: 0,
             hello_time_ms: 0,
             is_downloading: false,
@@ -156,16 +159,14 @@ impl Session {
     pub fn close(&mut self, reason: CloseReason) {
         (self.phase, self.download) = (Phase::Closed, None);
         self.inbox.clear();
-        // An owner that removes its own device gets the reply first. A leaf's replies are deferred at the round's end.
-        match self.archive_wait.get_last_deferred_position().filter(|_| !self.archive_wait.is_leaf) {
-            Some(position) => self.archive_wait.defer_reply(position, Message::Close(reason)),
-            None => self.unconfirmed_replies.push(Message::Close(reason)),
-        }
+        self.push_last_reply(Message::Close(reason));
     }
 
-    pub fn close_if_removed(&mut self, household: &Household) {
-        if self.phase != Phase::Closed && household.marker_rules.removed_devices.contains(&self.principal.device) {
-            self.close(CloseReason::DeviceRemoved);
+    pub fn push_last_reply(&mut self, reply: Message) {
+        // An owner that removes its own device gets the reply first. A leaf's replies are deferred at the round's end.
+        match self.archive_wait.get_last_deferred_position().filter(|_| !self.archive_wait.is_leaf) {
+            Some(position) => self.archive_wait.defer_reply(position, reply),
+            None => self.unconfirmed_replies.push(reply),
         }
     }
 

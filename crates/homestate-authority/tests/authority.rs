@@ -243,8 +243,11 @@ fn removed_device_is_disconnected_and_its_relayed_delete_is_flagged() {
     let rule = build_put(PHONE, 1, "rule");
     cloud.upload(PHONE, &[rule]);
     cloud.change_membership(membership::Request::RemoveDevice { device: DeviceId(LAPTOP) });
-    assert_eq!(cloud.poll_messages(LAPTOP), [Message::Close(CloseReason::DeviceRemoved)]);
-    assert_eq!(cloud.connect(LAPTOP, Knowledge::default()), [Message::Close(CloseReason::DeviceRemoved)]);
+    assert_eq!(cloud.poll_messages(LAPTOP), [Message::EraseStore, Message::Close(CloseReason::DeviceRemoved)]);
+    assert_eq!(
+        cloud.connect(LAPTOP, Knowledge::default()),
+        [Message::EraseStore, Message::Close(CloseReason::DeviceRemoved)]
+    );
     cloud.upload(PHONE, &[build_successor(LAPTOP, 1, rule, None)]);
     let item = cloud.log.get_item("rule").unwrap();
     assert!(item.is_conflict() && item.iter_values().eq(["value"]), "{item:?}");

@@ -12,7 +12,7 @@ use homestate_core::{
 use homestate_storage::{ArchiveSession, RestoreStep, Storage};
 
 use crate::{
-    BackupError, ExportedItems, ReplayOptions, Repository, Result, UNKNOWN_TIME_MS,
+    BackupError, ErasureRecords, ExportedItems, ReplayOptions, Repository, Result, UNKNOWN_TIME_MS,
     coverage::has_coverage,
     error::{Gaps, ignore_damage},
     history::{Base, build_session_key},
@@ -55,6 +55,8 @@ enum Reports {
 
 /// Returns the items of the scope `scope_name`, or of the default scope, as they were at Unix time `time_ms`, or fails if the
 /// location cannot show that. `open_location` opens a location to which the archive has moved.
+///
+/// With [`CurrentLog::Head`], the caller passes that log's erasures to [`ExportedItems::apply_erasures`].
 pub async fn export_household<F: Future<Output = Option<Repository>>>(
     repository: &Repository,
     household: HouseholdId,
@@ -71,7 +73,25 @@ pub async fn export_household<F: Future<Output = Option<Repository>>>(
         ) => find_image_read_at(repository, household, time_ms).await?.ok_or(error)?,
         result => result?,
     };
-    ExportedItems::read_image(repository, household, &image, scope_name, spool_directory).await
+    let mut items = ExportedItems::read_image(repository, household, &image, scope_name, spool_directory).await?;
+    if !matches!(current_log, CurrentLog::Head(_)) {
+        items.apply_erasures(read_last_erasures(repository, household, spool_directory).await?);
+    }
+    Ok(items)
+}
+
+/// Returns the erasures in the last state of `household` that the location has.
+async fn read_last_erasures(
+    repository: &Repository,
+    household: HouseholdId,
+    spool_directory: &Path,
+) -> Result<ErasureRecords> {
+    let (options, mut records) = (ReplayOptions { backup: None, allows_gaps: true }, ErasureRecords::default());
+    match replay_household(repository, household, options, None, spool_directory).await {
+        Err(BackupError::UnknownHousehold(_)) => {}
+        result => visit_records(repository, household, &result?.image, |record| records.add_writes(record)).await?,
+    }
+    Ok(records)
 }
 
 /// Returns the Unix time at which `household` was as `manifest` has it.

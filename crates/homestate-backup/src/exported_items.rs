@@ -5,6 +5,7 @@ use std::path::Path;
 use homestate_core::{
     HouseholdId,
     batch::Operation,
+    erasure::Erasures,
     item::{Item, LiveVersion},
     record::Record,
     scope::{self, SCOPE_PREFIX, ScopeId, ScopeRecord},
@@ -14,7 +15,7 @@ use homestate_core::{
 use roaring::RoaringTreemap;
 
 use crate::{
-    Repository, Result,
+    ErasureRecords, Repository, Result,
     export::visit_records,
     image::HouseholdImage,
     repository::run_blocking,
@@ -29,7 +30,10 @@ pub struct ExportedItems {
     values: RangeFile,
     /// `None` for the default scope.
     scope_id: Option<ScopeId>,
-    omitted_scopes: Vec<String>,
+    omitted_scopes: Vec<ScopeRecord>,
+    /// Those that the image contains.
+    applied_erasures: ErasureRecords,
+    later_erasures: Erasures,
 }
 
 impl ExportedItems {
@@ -42,12 +46,14 @@ impl ExportedItems {
         spool_directory: &Path,
     ) -> Result<Self> {
         let (mut versions, mut scopes) = (SortedVersions::new(spool_directory), Vec::new());
+        let mut applied_erasures = ErasureRecords::default();
         let is_candidate = |key: &str| match scope_name {
             Some(_) => ScopeId::from_key(key).is_some(),
             None => is_under_prefix(key.as_bytes(), ""),
         };
         let add_writes = |record: &Record| {
             add_scope_records(record, &mut scopes)?;
+            applied_erasures.add_writes(record)?;
             let mut entries = record.iter_entries().filter(|(_, entry)| is_candidate(entry.header.key));
             entries.try_for_each(|(position, entry)| versions.add_write(position, &entry.header, 0..0))
         };
@@ -56,7 +62,7 @@ impl ExportedItems {
         let find_id =
             |name| scope::find_scope_record(&scopes, name, "it did not exist at that time").map(|record| record.id);
         let scope_id = scope_name.map(find_id).transpose()?;
-        let omitted_scopes = scopes.into_iter().filter(|_| scope_id.is_none()).map(|record| record.name).collect();
+        let omitted_scopes = scopes.into_iter().filter(|_| scope_id.is_none()).collect();
         let live_positions = run_blocking(|| find_live_positions(versions)).await?;
 
         let (mut versions, mut values) = (SortedVersions::new(spool_directory), RangeFile::new(spool_directory));
@@ -73,8 +79,11 @@ impl ExportedItems {
             values.append_bytes(&buffer)
         };
         visit_records(repository, household, image, add_live_writes).await?;
-        run_blocking(move || Ok(Self { merge: versions.start_merge()?, versions, values, scope_id, omitted_scopes }))
-            .await
+        run_blocking(move || {
+            let (merge, later_erasures) = (versions.start_merge()?, Erasures::default());
+            Ok(Self { merge, versions, values, scope_id, omitted_scopes, applied_erasures, later_erasures })
+        })
+        .await
     }
 
     /// Returns the start of the scope's stored keys.
@@ -83,8 +92,15 @@ impl ExportedItems {
     }
 
     /// Returns the named scopes that the household had, if this is an export of the default scope.
-    pub fn get_omitted_scopes(&self) -> &[String] {
-        &self.omitted_scopes
+    pub fn get_omitted_scopes(&self) -> Vec<String> {
+        let scopes =
+            self.omitted_scopes.iter().filter(|scope| !self.later_erasures.covers(&scope.id.build_prefix(), 0));
+        scopes.map(|scope| scope.name.clone()).collect()
+    }
+
+    /// Omits the keys of those of `records` that follow the export's time.
+    pub fn apply_erasures(&mut self, records: ErasureRecords) {
+        records.collect_missing(&self.applied_erasures, &mut self.later_erasures);
     }
 
     /// Records that the household has the stored `key` now.
@@ -107,7 +123,7 @@ impl ExportedItems {
 
     fn read_next_item(&mut self) -> Result<Option<Item>> {
         while let Some((key, state)) = self.versions.read_next_key(&mut self.merge)? {
-            if !state.is_absent() {
+            if !state.is_absent() && !self.later_erasures.covers(&key, 0) {
                 let versions = state.versions.into_iter().map(|located| self.load_version(located));
                 return Ok(Some(Item::new(convert_key(key), versions.collect::<Result<_>>()?)));
             }

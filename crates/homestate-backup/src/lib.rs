@@ -36,6 +36,7 @@ mod collect;
 mod compaction;
 mod coverage;
 mod directory;
+mod erasures;
 mod error;
 mod export;
 mod exported_items;
@@ -71,6 +72,7 @@ pub use self::{
     collect::{Collector, Flush},
     coverage::write_coverage,
     directory::FULL_LOCATION_CAUSE,
+    erasures::ErasureRecords,
     error::{BackupError, Result},
     export::CurrentLog,
     export::export_household,

@@ -16,6 +16,7 @@ mod budgets;
 mod clock;
 mod connectivity;
 mod contested;
+mod erasures;
 mod household;
 mod knowledge;
 mod leaves;
@@ -44,6 +45,7 @@ pub fn check_events(name: &str, events: &[Event]) -> Report {
     reads::check_reads(&registers, &mut report);
     reads::check_final_states(&registers, &mut report);
     leaves::check_leaves(registers.household, &mut report);
+    erasures::check_erasures(events, &mut report);
     actions::check_actions(&registers, &mut report);
     relations::check_relations(&household, &mut report);
     contested::check_contested(&registers, &mut report);

@@ -56,12 +56,16 @@ pub struct Coverage {
     /// The commits that needed an approval or a dependency, and the decided groups.
     #[serde(default)]
     pub relation_count: u64,
+    /// The erasable puts that the final state lacks.
+    #[serde(default)]
+    pub erased_count: u64,
 }
 
 impl Coverage {
     fn merge(&mut self, other: &Self) {
         self.household_count += other.household_count;
         self.write_count += other.write_count;
+        self.erased_count += other.erased_count;
         self.read_count += other.read_count;
         self.final_state_count += other.final_state_count;
         self.final_conflict_count += other.final_conflict_count;

@@ -33,6 +33,8 @@ pub struct StateMachineHealth {
     pub restoring_shards: Vec<ShardId>,
     /// The node still serves, and is about to stop. Its report counts none of its replicas as a ready voter.
     pub is_stopping: bool,
+    /// By shard, the index through which entries hold erased data, and are kept for no absent member.
+    pub expired_indexes: BTreeMap<ShardId, u64>,
 }
 
 impl StateMachineHealth {

@@ -54,6 +54,11 @@ pub fn handle_request(context: &mut Context<'_>, request: Request) -> Result<Res
             Some(record) if record.is_sign_in() => {
                 Err(Error::InvalidInput(format!("{device} is the sign-in of {:?}; remove that member", record.member)))
             }
+            // The operator can invite another owner, and must be able to remove a stolen device.
+            _ if context.principal.device != DeviceId::CLOUD => {
+                check_remaining_owner(context, &[device])?;
+                remove_device(context, device).map(Response::Device)
+            }
             _ => remove_device(context, device).map(Response::Device),
         },
         Request::GetPolicy => {
@@ -210,6 +215,38 @@ pub fn remove_sign_in(context: &mut Context<'_>, member: &str) -> Result<Option<
     };
     system::write_value(context.transaction, &build_device_key(record.device), &record)?;
     remove_device(context, record.device).map(|record| Some(record.device))
+}
+
+/// Removes the devices and the invites of `member`, and returns all its devices. The caller is an owner.
+pub fn remove_member(context: &mut Context<'_>, member: &str) -> Result<Vec<DeviceId>> {
+    validate_name("member name", member)?;
+    let mut records = list_devices(context.transaction)?;
+    records.retain(|record| record.member == member);
+    let devices = Vec::from_iter(records.iter().map(|record| record.device));
+    let mut invites = list_invites(context.transaction)?;
+    invites.retain(|invite| invite.member == member);
+    let scopes = crate::scope::list_scopes(context.transaction)?;
+    let is_in_audience = scopes.iter().flat_map(|record| &record.members).any(|other| other == member);
+    if devices.is_empty() && invites.is_empty() && !is_in_audience {
+        return Err(Error::NotFound(format!("member {member:?} is not in this household")));
+    }
+    check_remaining_owner(context, &devices)?;
+    for invite in invites {
+        system::delete_value(context.transaction, &build_invite_key(&invite.secret_hash))?;
+    }
+    devices.into_iter().map(|device| remove_device(context, device).map(|_| device)).collect()
+}
+
+/// Fails if `devices` are the last ones of the household's owners.
+fn check_remaining_owner(context: &mut Context<'_>, devices: &[DeviceId]) -> Result<()> {
+    let mut owners = list_devices(context.transaction)?;
+    owners.retain(|record| record.role == Role::Owner && !record.is_removed());
+    match owners.first().filter(|_| owners.iter().all(|record| devices.contains(&record.device))) {
+        Some(DeviceRecord { member, .. }) => Err(Error::InvalidInput(format!(
+            "member {member:?} is the household's last owner, and would have no device; enroll another owner first"
+        ))),
+        None => Ok(()),
+    }
 }
 
 fn require_household(context: &mut Context<'_>) -> Result<()> {

@@ -80,7 +80,7 @@ impl ActionProgress {
         ]
         .into_iter()
         .filter(|(_, has_occurred)| *has_occurred)
-        .map(|(event_type, _)| Event { event_type, action: Some(self.clone()) })
+        .map(|(event_type, _)| Event { event_type, action: Some(self.clone()), scope: None })
     }
 }
 
@@ -89,10 +89,12 @@ pub struct Event {
     pub event_type: EventType,
     /// `None` for [`EventType::HouseholdChanged`].
     pub action: Option<ActionProgress>,
+    /// That of `action`, whose deletion removes the event.
+    pub scope: Option<ScopeId>,
 }
 
 impl Event {
-    pub const HOUSEHOLD_CHANGED: Self = Self { event_type: EventType::HouseholdChanged, action: None };
+    pub const HOUSEHOLD_CHANGED: Self = Self { event_type: EventType::HouseholdChanged, action: None, scope: None };
 }
 
 /// Returns what the cloud service learns of `append`, which follows the log of `view`. The change of the items comes
@@ -135,7 +137,9 @@ pub fn derive_events(view: &mut dyn ItemView, append: &Append) -> Result<Vec<Eve
         }
         let previous =
             read_record(view, &id, &previous)?.map(|record| resolve_status(view, &id, record)).transpose()?;
-        events.extend(convert(resolve_status(view, &id, current)?).list_events(previous.map(convert).as_ref()));
+        let (current, previous) = (convert(resolve_status(view, &id, current)?), previous.map(convert));
+        let scope = ScopeId::from_name(&id.request_id);
+        events.extend(current.list_events(previous.as_ref()).map(|event| Event { scope, ..event }));
     }
     Ok(events)
 }

@@ -23,6 +23,7 @@ pub mod damage;
 pub mod delegation;
 pub mod encoding;
 pub mod enrollment;
+pub mod erasure;
 pub mod error;
 pub mod escrow;
 pub mod events;

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DeviceId, Position, Principal, Version, comparison::PageDigest, item::PreparedWrite, membership, model, restore,
-    scope, view::Transaction,
+    DeviceId, Position, Principal, Version, comparison::PageDigest, erasure, item::PreparedWrite, membership, model,
+    restore, scope, view::Transaction,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -27,6 +27,7 @@ pub enum Request {
     /// Operator only. Records that a device which has just enrolled is a leaf.
     DeclareLeaf(DeviceId),
     Scope(scope::Request),
+    Erasure(erasure::Request),
 }
 
 /// Fixed by the sender of a [`Request::Change`], and the same in each copy of it.
@@ -45,7 +46,7 @@ impl Request {
             self,
             Self::Membership(membership::Request::Enroll { .. } | membership::Request::RemoveDevice { .. })
                 | Self::Scope(scope::Request::Create(_))
-        )
+        ) || matches!(self, Self::Erasure(request) if *request != erasure::Request::CheckFiles)
     }
 }
 
@@ -64,6 +65,7 @@ pub enum Response {
     /// Whether the page of a [`Request::Compare`] equals the authority's. `None` if the log has grown since.
     Compared(Option<bool>),
     Scope(scope::Response),
+    Erasure(erasure::Response),
 }
 
 /// One atomic step of the authority. If the step returns an error, its writes are discarded.

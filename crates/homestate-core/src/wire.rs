@@ -133,6 +133,8 @@ pub enum Message {
     QuotaUsage {
         used_bytes: u64,
     },
+    /// Precedes [`CloseReason::DeviceRemoved`] if every restore brings back the removal and the store's whole log.
+    EraseStore,
 }
 
 /// Writes without a position that become visible with the end of a staged catch-up.

@@ -16,6 +16,7 @@ const LAYERS: &[(&str, u8, &[&str])] = &[
         &[
             "batch",
             "encoding",
+            "erasure",
             "error",
             "id",
             "item",

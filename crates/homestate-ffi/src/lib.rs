@@ -7,6 +7,7 @@ mod action;
 mod approval;
 mod audit;
 mod device;
+mod erasure;
 mod error;
 mod item;
 mod packed;

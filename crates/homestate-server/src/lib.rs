@@ -21,6 +21,7 @@ pub mod credentials;
 mod descriptors;
 mod disk_reserve;
 mod enrollment;
+mod erasure;
 mod error;
 pub mod events;
 mod files;

@@ -46,6 +46,7 @@ pub struct Node {
     pub(crate) rate_limiter: RateLimiter,
     pub(crate) archive: crate::archive::Archive,
     pub(crate) feed: crate::events::FeedState,
+    pub(crate) file_checks: crate::erasure::FileChecks,
     pub(crate) backup_tasks: crate::admin::BackupTasks,
     pub(crate) change_tags: crate::admin::ChangeTags,
     pub(crate) nonces: crate::admin::Nonces,

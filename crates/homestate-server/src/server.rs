@@ -173,8 +173,10 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
         backlog_bytes,
         disk_reserve: disk_reserve.clone(),
         is_stopping: is_stopping.clone(),
+        expired_indexes: Arc::default(),
     });
 
+    let expired_indexes = state_machine.expired_indexes.clone();
     let proxy_connector = Connector::for_node(&credentials, Protocol::Proxy)?;
     let clock = consensus_config.clock.clone();
     let consensus = Consensus::start(consensus_config, state_machine)?;
@@ -196,6 +198,7 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
         households: Default::default(),
         archive: Default::default(),
         feed: Default::default(),
+        file_checks: Default::default(),
         backup_tasks: Default::default(),
         change_tags: Default::default(),
         nonces: Default::default(),
@@ -215,6 +218,7 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
     tokio::spawn(outbox::sweep_shards(node.clone()));
     tokio::spawn(crate::archive::supervise_archive(node.clone()));
     tokio::spawn(crate::events::follow_progress(node.clone()));
+    tokio::spawn(crate::erasure::clear_shards(node.clone(), expired_indexes));
     tokio::spawn(crate::admin::replicate_external_ids(node.clone()));
     tokio::spawn(settings::push_directives(node.clone()));
     tokio::spawn(announcements::refresh_settings_digest(node.clone()));

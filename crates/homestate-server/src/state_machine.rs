@@ -19,7 +19,7 @@ use homestate_storage::{
 };
 use serde::{Deserialize, Serialize};
 
-pub use crate::disk_reserve::DiskReserve;
+pub use crate::{disk_reserve::DiskReserve, erasure::ExpiredIndexes};
 
 const ENTRY_FORMAT_VERSION: u8 = 1;
 
@@ -77,6 +77,7 @@ pub struct StorageStateMachine {
     pub disk_reserve: Arc<DiskReserve>,
     /// Set from SIGTERM on.
     pub is_stopping: Arc<AtomicBool>,
+    pub expired_indexes: Arc<ExpiredIndexes>,
 }
 
 impl StateMachine for StorageStateMachine {
@@ -114,6 +115,7 @@ impl StateMachine for StorageStateMachine {
         restoring_shards.retain(|shard| self.storage.get_shard_status(*shard).phase != ShardPhase::Serving);
         StateMachineHealth {
             restoring_shards,
+            expired_indexes: self.expired_indexes.lock().clone(),
             is_stopping: self.is_stopping.load(Ordering::Relaxed),
             is_backlogged: self.storage.get_buffered_bytes() > self.backlog_bytes,
             is_disk_full: self.storage.is_write_failing(),

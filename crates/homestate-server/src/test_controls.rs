@@ -37,6 +37,8 @@ pub struct TestControls {
     pub sync_delay_ms: u64,
     /// The share of responses to devices that are replaced by a reset of the connection.
     pub drop_reply_share: f64,
+    /// Replaces the ten minutes between two removals of erased writes from the event feeds and the Raft logs.
+    pub erasure_pass_interval_ms: Option<u64>,
 }
 
 impl TestControls {
@@ -88,6 +90,10 @@ impl ActiveTestControls {
     pub fn is_peer_blocked(&self, peer: NodeId) -> bool {
         let controls = self.current.read();
         controls.drops_sent || controls.drops_received || controls.blocked_peers.contains(&peer)
+    }
+
+    pub fn get_erasure_pass_interval(&self) -> Option<Duration> {
+        self.current.read().erasure_pass_interval_ms.map(Duration::from_millis)
     }
 
     pub fn draw_reply_drop(&self) -> bool {

@@ -178,8 +178,11 @@ impl Node {
         let mut household_state = household.state.lock();
         household_state.is_maintenance_queued = false;
         let is_due_again = result.is_ok() && !is_damaged && is_indexing_due(&household_state.written, &self.options);
+        let is_erase_due_again = result.is_ok() && !is_damaged && !is_postponed && household_state.is_erase_requested();
         drop(household_state);
-        if is_due_again {
+        if is_erase_due_again {
+            self.signals.queue_job(&household, Job::Erase);
+        } else if is_due_again {
             self.signals.queue_job(&household, Job::Index);
         }
         self.signals.state.lock().running_job_count -= 1;

@@ -13,6 +13,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
     Result, StorageError,
+    erasure::{DUE_TIME_S, may_raise_horizon},
     error::PathContext,
     format::{
         catalog::{ShardUpdate, TailFile},
@@ -47,6 +48,11 @@ impl Writer {
 
     pub(crate) fn schedule_removed_households(&mut self, node: &Node) {
         self.cleanup_queue.extend(node.take_removed_households());
+    }
+
+    /// Reports whether the directory of a selected household may hold files that the catalog does not name.
+    pub fn has_cleanup(&self, is_selected: impl Fn(HouseholdId) -> bool) -> bool {
+        self.cleanup_queue.iter().any(|household| is_selected(household.id))
     }
 }
 
@@ -117,7 +123,13 @@ impl Node {
         }
         let retained_bytes = std::mem::take(&mut household.state.lock().retained_bytes);
         self.signals.release_buffer(write.frames.iter().map(Frame::get_memory_bytes).sum(), retained_bytes);
-        if is_indexing_due(&household.state.lock().written, &self.options) {
+        if write.frames.iter().any(may_raise_horizon) {
+            let mut state = household.state.lock();
+            (state.written.modified_since_s, state.erasure_count) = (Some(DUE_TIME_S), state.erasure_count + 1);
+            drop(state);
+            self.record_erasure(household.id.shard);
+            self.signals.queue_job(household, Job::Erase);
+        } else if is_indexing_due(&household.state.lock().written, &self.options) {
             self.signals.queue_job(household, Job::Index);
         }
         Ok(())

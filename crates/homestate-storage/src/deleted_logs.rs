@@ -59,6 +59,7 @@ impl Node {
         if shard.get_deleted_log(id).is_some() {
             return false;
         }
+        self.record_erasure(id.shard);
         if !shard.record.has_had_archive() || !shard.is_visible(id) {
             return shard.delete_household(id, index).map(|household| self.retire_household(household)).is_some();
         }

@@ -84,11 +84,15 @@ impl EventLog {
         start_offset..self.segments.last().map_or(0, |segment| segment.end_offset)
     }
 
-    /// Returns consecutive events from the retained `offset` on: at most `limit`, and none only at the log's end. It may
-    /// read from disk.
-    pub fn read_events(&self, offset: u64, limit: usize) -> homestate_core::Result<Vec<StoredEvent>> {
+    pub(crate) fn iter_segments(&self) -> impl Iterator<Item = (&Arc<Household>, std::ops::Range<u64>)> {
+        self.segments.iter().map(|segment| (&segment.household, segment.start.offset..segment.end_offset))
+    }
+
+    /// Returns the events of up to `limit` offsets from the retained `offset` on, each with its own, and the next offset.
+    /// That is greater unless the log ends. A deleted event leaves a gap. It may read from disk.
+    pub fn read_events(&self, offset: u64, limit: usize) -> homestate_core::Result<(Vec<(u64, StoredEvent)>, u64)> {
         let Some(segment) = self.segments.iter().find(|segment| offset < segment.end_offset) else {
-            return Ok(Vec::new());
+            return Ok((Vec::new(), offset));
         };
         let handle = HouseholdHandle { node: self.node.clone(), household: segment.household.clone() };
         let (after, event_count) = (offset - segment.start.offset, (segment.end_offset - offset).min(limit as u64));
@@ -97,13 +101,14 @@ impl EventLog {
         for record in records.iter().take_while(|record| record.positions.get_first() <= *positions.end()) {
             record.visit_selected_writes(
                 |position, _| positions.contains(&position),
-                |_, _, value| {
-                    events.push(postcard::from_bytes(value)?);
+                |position, _, value| {
+                    events.push((segment.start.offset + position - 1, postcard::from_bytes(value)?));
                     Ok::<_, homestate_core::Error>(())
                 },
             )?;
         }
-        Ok(events)
+        let last_position = records.last().map_or(Position::MAX, |record| record.positions.get_last());
+        Ok((events, segment.start.offset + last_position.min(*positions.end())))
     }
 }
 

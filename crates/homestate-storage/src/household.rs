@@ -58,6 +58,8 @@ pub struct HouseholdState {
     pub is_maintenance_queued: bool,
     /// The manifest whose files the current or last reader of each cache uses.
     pub cached_manifests: [Option<FileExtent>; 2],
+    /// The writes to the tail that have had an erasure, since the start.
+    pub erasure_count: u32,
     /// The number of [`PinnedFiles`].
     pub pin_count: u32,
     /// During a repair: the frames applied since its start, with their Raft indexes.
@@ -141,6 +143,11 @@ impl HouseholdState {
         };
         let frames = self.captured.insert(Arc::new(frames)).clone();
         Some(PendingWrite { frames, head: self.head, restore_attempt: self.restore_attempt })
+    }
+
+    /// Reports whether an erasure or an interrupted compaction has left superseded writes in the files.
+    pub fn is_erase_requested(&self) -> bool {
+        self.written.modified_since_s == Some(crate::erasure::DUE_TIME_S)
     }
 
     pub fn iter_unwritten(&self) -> impl Iterator<Item = &Frame> {

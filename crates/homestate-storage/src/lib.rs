@@ -22,6 +22,7 @@ mod cache;
 mod checkpoint;
 mod deleted_logs;
 mod disk_space;
+mod erasure;
 mod error;
 mod event_log;
 mod format;

@@ -64,6 +64,7 @@ impl HouseholdRepair {
             (new.head, new.restore_attempt) = (old.head, old.restore_attempt);
         }
         shard.insert_household(copy);
+        node.record_erasure(id.shard);
         node.retire_household(self.damaged.clone());
         Ok(())
     }

@@ -53,6 +53,8 @@ pub(crate) struct Node {
     pub shards: ArcSwap<BTreeMap<u32, Arc<Shard>>>,
     pub writer: Mutex<Writer>,
     pub removed_households: Mutex<Vec<Arc<Household>>>,
+    /// See [`Storage::take_erased_shards`]. No other lock is taken while it is held.
+    pub erased_shards: Mutex<BTreeSet<u32>>,
     /// Raised after each change that a checkpoint must record.
     pub change_count: AtomicU64,
     pub committed_change_count: AtomicU64,
@@ -157,6 +159,7 @@ impl Storage {
             shards: ArcSwap::from_pointee(shards.collect()),
             writer: Mutex::default(),
             removed_households: Mutex::default(),
+            erased_shards: Mutex::default(),
             change_count: AtomicU64::new(0),
             committed_change_count: AtomicU64::new(0),
             incoming_bytes: AtomicU64::new(0),
@@ -480,6 +483,7 @@ impl Node {
             .get(&number)
             .cloned();
         self.find_shard(number).inspect(|shard| self.discard_archived_logs(shard));
+        self.record_erasure(number);
         let old_households = old_shard.map(|shard| shard.state.lock().households.clone()).unwrap_or_default();
         old_households.into_values().for_each(|household| self.retire_household(household));
         self.mark_dirty();

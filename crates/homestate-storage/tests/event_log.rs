@@ -12,7 +12,8 @@ fn read_positions(storage: &Storage) -> (u64, Vec<u64>) {
     let (log, mut positions) = (storage.get_event_log(SHARD), Vec::new());
     let offsets = log.get_offsets();
     while offsets.start + (positions.len() as u64) < offsets.end {
-        let events = log.read_events(offsets.start + positions.len() as u64, 7).unwrap();
+        let (events, _) = log.read_events(offsets.start + positions.len() as u64, 7).unwrap();
+        let events: Vec<_> = events.into_iter().map(|(_, event)| event).collect();
         assert!((1..=7).contains(&events.len()) && events.iter().all(|event| event.household == HOUSEHOLD));
         positions.extend(events.iter().map(|event| event.position));
     }

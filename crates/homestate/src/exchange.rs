@@ -6,6 +6,7 @@
 //! visible to the other side before it is durable.
 
 mod comparison;
+mod erasure;
 mod pings;
 mod repair;
 
@@ -22,7 +23,7 @@ use homestate_core::{
 };
 use tokio::sync::watch;
 
-use self::{comparison::Comparison, pings::Pings, repair::RepairSession};
+use self::{comparison::Comparison, erasure::ErasureProgress, pings::Pings, repair::RepairSession};
 use crate::{
     BootTime, Error, Result, Store, StoreTransaction,
     action::{
@@ -152,6 +153,7 @@ pub struct Exchange {
     comparison: Comparison,
     key_requests: KeyRequests,
     pings: Pings,
+    erasure: ErasureProgress,
     caller_request_ids: BTreeSet<u64>,
     /// The store's download count, if this step has raised it.
     download_count: Option<u64>,
@@ -193,6 +195,7 @@ impl Exchange {
             comparison: Comparison::default(),
             key_requests: KeyRequests::default(),
             pings: Pings::default(),
+            erasure: ErasureProgress::default(),
             caller_request_ids: BTreeSet::new(),
             download_count: None,
             archive_deadline_ms: None,
@@ -287,10 +290,14 @@ impl Exchange {
     pub(crate) fn run_streaming_step(
         &mut self,
         store: &Store,
-        incoming: Vec<Message>,
+        mut incoming: Vec<Message>,
         mut following_messages: impl Iterator<Item = Message>,
         max_output_bytes: usize,
     ) -> Step {
+        // The cursor in the `Hello` of a damaged store does not describe what it holds.
+        if self.repair.is_awaiting_handshake() {
+            incoming.retain(|message| !matches!(message, Message::EraseStore));
+        }
         let (mut step, _deferral) = (Step::default(), store.commits.defer_notifications());
         let now = store.get_clock().get_boot_time();
         let mut incoming = match self.repair_store(store, now, incoming, &mut step) {
@@ -323,7 +330,9 @@ impl Exchange {
                     self.key_requests.send_request(store, &mut self.session)?;
                     self.comparison.send_page(store, &mut self.session)?;
                 }
+                self.erasure.apply_erasures(store, step.position)?;
                 self.advance_sync(store, now, &mut step);
+                self.erasure.finish_step(store, &step.events)?;
                 store.read(|transaction| self.collect_messages(transaction, max_output_bytes, &mut step))?;
                 self.record_transfer(store, &step.messages);
                 partial_messages::store_own_manifest(store, &mut self.session).inspect_err(|_| step.messages.clear())
@@ -493,6 +502,10 @@ impl Exchange {
                 record_peer_copies(transaction, (*peer, self.peer_holder), seen)?
             }
             (Counterpart::Peer(_), _) => {}
+            (_, Message::EraseStore) => {
+                self.erasure.is_store_erasure_due = !transaction.get_store().is_repairing();
+                return Ok(());
+            }
             // The session finds the last restore in the log, which a rebuilt store lacks.
             (_, Message::Welcome(Welcome { generation, .. }) | Message::Diverged { generation, .. })
                 if transaction.get_store().is_repairing()
@@ -563,6 +576,9 @@ impl Exchange {
                 store.record_repair_refusal(&reason);
                 if reason == CloseReason::DeviceRemoved && !self.is_cloud() {
                     store.record_peer_refusal();
+                }
+                if reason == CloseReason::DeviceRemoved && self.erasure.is_store_erasure_due {
+                    store.erase_received_data()?;
                 }
                 return Err(reason.into());
             }

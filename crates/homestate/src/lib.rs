@@ -22,6 +22,7 @@
 pub mod action;
 mod device;
 mod environment;
+mod erasure;
 mod error;
 pub mod exchange;
 mod join;
@@ -56,8 +57,8 @@ pub use self::{
     options::Options,
     scopes::{ScopedItem, ScopedPage, ScopedStore},
     store::{
-        Caller, Change, ChangePage, FORMAT_VERSION, ImportSummary, ItemPage, ItemRead, LeafSubscription, PageRequest,
-        SearchHits, SearchOptions, Status, Store, StoreTransaction, VersionSummary, Write,
+        Caller, Change, ChangePage, FORMAT_VERSION, ImportSummary, ItemPage, ItemRead, KeptWrites, LeafSubscription,
+        PageRequest, SearchHits, SearchOptions, Status, Store, StoreTransaction, VersionSummary, Write,
     },
     subscription::Subscription,
 };

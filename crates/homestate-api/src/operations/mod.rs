@@ -7,6 +7,7 @@ mod approvals;
 mod budgets;
 mod changes;
 mod effects;
+mod erasure;
 mod events;
 mod groups;
 mod household;
@@ -27,6 +28,7 @@ pub use self::{
     budgets::*,
     changes::*,
     effects::*,
+    erasure::*,
     events::*,
     groups::*,
     household::*,

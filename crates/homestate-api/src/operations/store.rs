@@ -43,6 +43,11 @@ pub struct Status {
     pub stranded_shares: Vec<homestate_core::contract::Spend>,
     /// The unsent writes that the last repair of a damaged store lost. `verify` lists them.
     pub lost_writes: u64,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub kept_writes: Vec<crate::KeptWrites>,
+    /// This device was removed, and has erased what it had received. `export` prints its unconfirmed writes.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub erased: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
@@ -74,6 +79,8 @@ fn get_status(device: &homestate::Device) -> Result<Status> {
         guard_problem: guard.problem,
         stranded_shares: guard.stranded_shares,
         lost_writes: device.get_losses()?.write_count,
+        kept_writes: device.list_kept_writes()?.into_iter().map(Into::into).collect(),
+        erased: device.is_erased(),
     })
 }
 

@@ -97,7 +97,7 @@ impl Authority {
             // The merge may retire the markers of a batch that is waiting.
             session.copied_versions.clear();
             session.queue_keepalive();
-            session.close_if_removed(evaluator.household);
+            evaluator.close_removed_session(session)?;
         }
         self.expected_head = Some(evaluator.overlay.get_knowledge()?.cursor);
         Ok(evaluator.overlay.finish().map_or(Round::Barrier, Round::Append))

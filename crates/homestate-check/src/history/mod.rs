@@ -167,6 +167,16 @@ pub enum Operation {
     ArchiveGap,
     /// The store `device` ran one [`Operation::Effect`] of `action`.
     EffectRunner { action: ActionId, device: DeviceIndex },
+
+    /// The only write of `key`, which no other operation reads. It left its device after `start_ns`, and the cloud had it by
+    /// `end_ns`. `is_required` is false if a loss of data may have destroyed it.
+    ErasablePut { key: String, saved_ns: u64, is_required: bool },
+
+    /// The keys of [`Operation::ErasablePut`] under `prefix` were erased, or may have been unless `is_confirmed`.
+    Erase { prefix: String, is_confirmed: bool, deletes_scope: bool },
+
+    /// Those keys after the drain, each with its conflict flag, and the writes to deleted scopes that `device` keeps.
+    ErasableFinalState { device: DeviceIndex, items: Vec<(String, bool)>, kept_keys: Vec<String> },
 }
 
 /// Why a commit is contested.

@@ -2,6 +2,7 @@
 
 mod actions;
 mod budgets;
+mod erasures;
 mod files;
 mod leaves;
 mod membership;

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use clap::{Args, Subcommand};
 
-use super::{action, budget, item, scope, store, transfer};
+use super::{action, budget, erasure, item, scope, store, transfer};
 use crate::{
     daemon, mcp,
     output::Output,
@@ -31,6 +31,8 @@ pub enum DeviceCommand {
     Join(InStore<store::JoinArgs>),
     #[command(flatten)]
     Item(item::ItemCommand),
+    /// Remove every version under a prefix from the files of all replicas; online, and it cannot be undone
+    Erase(InStore<erasure::EraseArgs>),
     /// Save the items of a JSON Lines file
     Import(InStore<transfer::ImportArgs>),
     /// Print every item of one scope as JSON Lines, conflicts included
@@ -57,16 +59,22 @@ pub enum DeviceCommand {
     Budget(InStore<Group<budget::BudgetCommand>>),
     /// Set or show the terms of each action kind
     Policy(InStore<Group<store::PolicyCommand>>),
-    /// Create or list scopes, which keep items and actions apart or private
+    /// Create, list or delete scopes, which keep items and actions apart or private
     Scope(InStore<Group<scope::ScopeCommand>>),
     /// List or remove the household's devices
     Device(InStore<Group<store::DeviceCommand>>),
+    /// Remove a member from the household
+    Member(InStore<Group<erasure::MemberCommand>>),
 }
 
 pub async fn run_command(command: DeviceCommand, is_json: bool) -> Result<Output> {
     match command {
         DeviceCommand::Join(join) => store::run_join(join.arguments, &join.directory).await,
         DeviceCommand::Item(command) => item::run_command(command, is_json).await,
+        DeviceCommand::Erase(erase) => erasure::run_erase(erase.arguments, &Target::open(&erase.directory)?).await,
+        DeviceCommand::Member(group) => {
+            erasure::run_member_command(group.arguments.command, &Target::open(&group.directory)?).await
+        }
         DeviceCommand::Import(import) => transfer::run_import(import.arguments, &import.directory).await,
         DeviceCommand::Export(export) => {
             transfer::run_export(export.arguments.scope, &Target::open(&export.directory)?).await

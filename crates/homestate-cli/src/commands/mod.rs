@@ -7,6 +7,7 @@ mod budget;
 #[cfg(feature = "server")]
 mod cluster;
 mod device;
+mod erasure;
 #[cfg(feature = "server")]
 mod household;
 #[cfg(feature = "server")]

@@ -2,7 +2,9 @@
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use homestate_api::{CreateScope, ListScopes, ScopeInfo, ShowSubscription, Subscribe, SubscriptionInfo, Unsubscribe};
+use homestate_api::{
+    CreateScope, DiscardKeptWrites, ListScopes, ScopeInfo, ShowSubscription, Subscribe, SubscriptionInfo, Unsubscribe,
+};
 
 use crate::{output::Output, target::Target};
 
@@ -27,6 +29,14 @@ pub enum ScopeCommand {
     },
     /// List the household's scopes
     List,
+    /// Erase a scope and its key; online, and it cannot be undone
+    Delete {
+        name: String,
+        #[command(flatten)]
+        wait: super::erasure::WaitArgs,
+    },
+    /// Erase the unsent writes that this device keeps of a deleted scope
+    Discard { name: String },
     /// Make this leaf store a scope or a prefix, from its next sync on
     Subscribe(SubscriptionArgs),
     /// Make this leaf drop a scope or a prefix; its unsent writes are still uploaded
@@ -56,6 +66,10 @@ pub async fn run_command(command: ScopeCommand, target: &Target) -> Result<Outpu
         }
         ScopeCommand::Unsubscribe(SubscriptionArgs { name, prefix }) => {
             Ok(format_subscription(&target.call(Unsubscribe { name, prefix }).await?))
+        }
+        ScopeCommand::Delete { name, wait } => super::erasure::delete_scope(name, wait, target).await,
+        ScopeCommand::Discard { name } => {
+            Ok(Output::new(&target.call(DiscardKeptWrites { name }).await?, "Discarded."))
         }
         ScopeCommand::Subscription => Ok(format_subscription(&target.call(ShowSubscription {}).await?)),
         ScopeCommand::List => {

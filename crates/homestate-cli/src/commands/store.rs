@@ -199,6 +199,15 @@ pub async fn run_status(target: &Target) -> Result<Output> {
     if status.lost_writes > 0 {
         text += &format!("\nWarning: damage lost {} unsent writes; `homestate verify` lists them.", status.lost_writes);
     }
+    text.extend(status.kept_writes.iter().map(|homestate_api::KeptWrites { scope, write_count }| {
+        format!(
+            "\nWarning: {write_count} writes did not reach the deleted scope {scope:?}; `homestate export --scope` prints \
+             them, and `homestate scope discard` erases them."
+        )
+    }));
+    if status.erased {
+        text += "\nThis device was removed, and has erased what it had received. `homestate export` prints its unsynced writes.";
+    }
     text.extend(status.guard_problem.iter().map(|problem| format!("\nWarning: {}.", escape_controls(problem))));
     text.extend(status.stranded_shares.iter().map(|Spend { budget, amount }| {
         format!(

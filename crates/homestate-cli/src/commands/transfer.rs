@@ -91,7 +91,7 @@ pub async fn run_export(scope: Option<String>, target: &Target) -> Result<Output
             if scope.is_none() {
                 report_omitted_scopes(&device.list_own_scopes()?);
             }
-            device.open_scope(scope.as_deref())?.export(&mut output).map_err(|error| match error {
+            device.export_scope(scope.as_deref(), &mut output).map_err(|error| match error {
                 homestate::Error::Io(error) => anyhow::Error::from(error),
                 other => other.into(),
             })?;

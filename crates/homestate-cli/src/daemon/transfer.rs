@@ -153,20 +153,18 @@ pub async fn export_lines(CallerBackend(backend): CallerBackend, uri: Uri) -> Re
         let spool = Some(create_spool(&directory));
         let mut output = ChunkSender { sender, spool, spooled_bytes: 0, directory, remaining_wait: MAX_EXPORT_WAIT };
         let build_spool_error = |error| Error::new(ErrorCode::Internal, format!("cannot send the export: {error}"));
-        let result = backend
-            .get_device()
-            .open_scope(scope.as_deref())
-            .and_then(|scoped| scoped.export_with_token(BufWriter::with_capacity(CHUNK_BYTES, &mut output)));
+        let result =
+            backend.get_device().export_scope(scope.as_deref(), BufWriter::with_capacity(CHUNK_BYTES, &mut output));
         let result = result
             .map_err(Error::from)
-            .and_then(|(_, token)| output.send_spool().map(|()| token).map_err(build_spool_error));
+            .and_then(|token| output.send_spool().map(|()| token).map_err(build_spool_error));
         // The client may have disconnected.
         result.map_err(|error| output.sender.blocking_send(Err(error))).ok()
     });
     let first_chunk = receiver.recv().await.transpose()?;
     let end = async move {
         let token = export.await.map_err(|error| Error::new(ErrorCode::Internal, error))?;
-        caller.zip(token).into_iter().for_each(|(caller, token)| caller.record_read(&token));
+        caller.zip(token.flatten()).into_iter().for_each(|(caller, token)| caller.record_read(&token));
         Ok(Bytes::new())
     };
     let chunks = stream::iter(first_chunk.map(Ok)).chain(ReceiverStream::new(receiver)).chain(stream::once(end));

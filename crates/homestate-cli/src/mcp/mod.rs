@@ -4,6 +4,7 @@
 //! an agent is connected.
 
 mod delivery;
+mod erasure;
 mod pages;
 mod queue;
 mod reads;
@@ -19,6 +20,7 @@ use clap::Args;
 use homestate_api::{Action, ActionGroup, CancelAction, Empty, GetActionStatus, ListBudgets, ShowBudget, ShowPolicy};
 use rmcp::{
     RoleServer, ServerHandler, ServiceExt,
+    handler::server::router::tool::ToolRouter,
     model::{CallToolResult, ContentBlock, Implementation, ServerCapabilities, ServerConfig},
     service::RequestContext,
     tool, tool_handler, tool_router,
@@ -55,6 +57,9 @@ pub struct McpArgs {
     /// device's rights, not only a member's; may be repeated
     #[arg(long = "allow-write", value_name = "PREFIX", value_parser = parse_allowed_prefix)]
     allowed_prefixes: Vec<String>,
+    /// Offer the tool `erase` for the keys under this prefix, in each of the model's scopes; may be repeated
+    #[arg(long = "allow-erase", value_name = "PREFIX", value_parser = erasure::parse_erasable_prefix, conflicts_with = "offline")]
+    erasable_prefixes: Vec<String>,
     /// Let the model use only these scopes and the default one; by default it may use every scope that the device can read
     #[arg(long, alias = "scope", value_name = "NAMES", value_delimiter = ',')]
     scopes: Option<Vec<String>>,
@@ -149,6 +154,8 @@ struct Server {
     directory: DirectoryArgs,
     /// Also serializes the tool calls, each of which may open the store.
     session: Arc<Mutex<Session>>,
+    erasable_prefixes: Vec<String>,
+    tool_router: ToolRouter<Self>,
 }
 
 pub async fn run_server(arguments: McpArgs, directory: DirectoryArgs) -> Result<Output> {
@@ -161,7 +168,12 @@ pub async fn run_server(arguments: McpArgs, directory: DirectoryArgs) -> Result<
         arguments.offline,
     )));
     let transport = StdioTransport::start(session.lock().await.queue.clone());
-    let result = Server { directory, session: session.clone() }.serve(transport).await?.waiting().await;
+    let (erasable_prefixes, mut tool_router) = (arguments.erasable_prefixes, Server::tool_router());
+    if erasable_prefixes.is_empty() {
+        tool_router.remove_route(erasure::TOOL_NAME);
+    }
+    let server = Server { directory, session: session.clone(), erasable_prefixes, tool_router };
+    let result = server.serve(transport).await?.waiting().await;
     // The SDK waits only 5 s for a running call. The lock is kept until the exit, so that no other call starts.
     std::mem::forget(session.lock().await);
     result?;
@@ -270,6 +282,16 @@ impl Server {
     async fn forget(&self, call: Parameters<ForgetParameters>) -> CallToolResult {
         self.run_tool(call, async |session, target, input| {
             session.write_item(target, input.scope, input.key, None, WriteMode::from_overwrite(input.overwrite)).await
+        })
+        .await
+    }
+
+    /// Destroy every key under a prefix, with its history, on all devices and in the cloud. It needs the cloud and cannot be
+    /// undone, so call it only when the user asks for that. Otherwise use forget.
+    #[tool(annotations(destructive_hint = true))]
+    async fn erase(&self, call: Parameters<erasure::EraseParameters>) -> CallToolResult {
+        self.run_tool(call, async |session, target, input| {
+            erasure::erase_prefix(target, &self.erasable_prefixes, &session.scopes, input).await
         })
         .await
     }
@@ -394,7 +416,7 @@ impl Server {
     }
 }
 
-#[tool_handler]
+#[tool_handler(router = self.tool_router)]
 impl ServerHandler for Server {
     fn get_info(&self) -> ServerConfig {
         ServerConfig::new(ServerCapabilities::builder().enable_tools().build())

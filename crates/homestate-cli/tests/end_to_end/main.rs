@@ -14,6 +14,7 @@ mod damage;
 mod demo;
 mod disk_syncs;
 mod effect_stream;
+mod erasure;
 mod escrow;
 mod failures;
 mod formats;

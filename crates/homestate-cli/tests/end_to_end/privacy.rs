@@ -195,8 +195,8 @@ fn neither_plaintext_nor_key_reaches_an_outsider_across_joins_removals_peers_and
     for (member, is_audience) in
         [(&laptop, true), (&phone, true), (&outsider, false), (&removed, false), (&late_outsider, false)]
     {
-        for bytes in [&member.traffic, &member.dump_store()] {
-            assert!(contains(bytes, CONTROL.repeat(200)) && contains(bytes, id.build_prefix()));
+        for (bytes, is_erased) in [(&member.traffic, false), (&member.dump_store(), member.device.is_erased())] {
+            assert_eq!([contains(bytes, CONTROL.repeat(200)), contains(bytes, id.build_prefix())], [!is_erased; 2]);
             // Even the audience stores and sends only ciphertext.
             assert_eq!((contains(bytes, SECRET), contains(bytes, key)), (false, is_audience));
         }

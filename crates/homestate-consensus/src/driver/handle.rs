@@ -14,6 +14,7 @@ use super::{
     Config, FaultInjection,
     event_loop::{self, Event},
     shared::Shared,
+    wal_erasure::ErasureRequest,
 };
 use crate::{
     ClusterChange, ClusterMap, ClusterStatus, Error, Leader, NodeId, NodeReport, Priority, Result, ShardId,
@@ -188,6 +189,17 @@ impl Consensus {
     /// for a copy. Its attempts continue.
     pub async fn has_repair_failed(&self, shard: ShardId, part: u64) -> Result<bool> {
         call!(self, Request::CheckRepairFailed { shard, part }, Reply::RepairFailed)
+    }
+
+    /// Removes the entries of `shard` through `index`, and every other freed entry, from this node's WAL files. Returns
+    /// `false`, at no cost, while the shard's log is not truncated that far.
+    pub async fn erase_log(&self, shard: ShardId, index: u64) -> bool {
+        let (reply, receiver) = oneshot::channel();
+        self.shared.erasure_requests.lock().push(ErasureRequest { shard, index, reply });
+        tokio::select! {
+            result = receiver => result.unwrap_or(false),
+            () = self.wait_until_stopped() => false,
+        }
     }
 
     /// Collects a report from every node. A node that is silent for a second is down.

@@ -17,6 +17,7 @@ mod shard_workers;
 mod shared;
 mod transport;
 pub(crate) mod wal;
+mod wal_erasure;
 mod workers;
 
 pub use config::{Clock, Config, FaultInjection, SystemClock};

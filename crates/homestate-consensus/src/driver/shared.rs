@@ -15,7 +15,7 @@ use arc_swap::ArcSwap;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 
-use super::{Clock, Config, FaultInjection};
+use super::{Clock, Config, FaultInjection, wal_erasure::ErasureRequest};
 use crate::{
     ClusterMap, Leader, METADATA_SHARD, NodeId, ShardId,
     node::{ClusterClock, PeerIdentity, Time},
@@ -41,6 +41,7 @@ pub(super) struct Shared {
     used_time_end_ms: AtomicU64,
     pub faults: RwLock<FaultInjection>,
     pub is_stopped: watch::Sender<bool>,
+    pub erasure_requests: Mutex<Vec<ErasureRequest>>,
 }
 
 impl Shared {
@@ -59,6 +60,7 @@ impl Shared {
             cluster_clock: ArcSwap::default(),
             used_time_end_ms: AtomicU64::new(0),
             faults: RwLock::new(config.faults.clone()),
+            erasure_requests: Mutex::default(),
             is_stopped: watch::Sender::new(false),
         }
     }
@@ -189,6 +191,7 @@ mod tests {
         let shared = Arc::new(Shared {
             node: 1,
             peer_address: None,
+            erasure_requests: Default::default(),
             revoked_nodes: watch::Sender::default(),
             filter: Mutex::default(),
             started: read_boot_clock(),

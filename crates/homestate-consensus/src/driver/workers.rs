@@ -17,6 +17,7 @@ use super::{
     shard_workers::ShardWorkers,
     shared::Shared,
     wal::Wal,
+    wal_erasure::{ErasureSchedule, POLL_INTERVAL},
 };
 use crate::{
     Error, Result, StateMachine,
@@ -25,9 +26,6 @@ use crate::{
 
 /// The time without writes after which the WAL deletes its surplus files.
 const IDLE_DELAY: Duration = Duration::from_secs(1);
-/// Freed entries leave the files this long after a start, and then at every `ERASE_INTERVAL`.
-const FIRST_ERASE_DELAY: Duration = Duration::from_secs(600);
-const ERASE_INTERVAL: Duration = Duration::from_secs(6 * 3600);
 /// The WAL's spare files take this fraction (1/n) of the state machine's size, up to `MAX_SPARE_BYTES`.
 const SPARE_BYTES_DIVISOR: u64 = 8;
 const MAX_SPARE_BYTES: u64 = 256 << 20;
@@ -114,7 +112,7 @@ fn run_writes(
     events: &UnboundedSender<Event>,
 ) {
     set_time_slice(RAFT_TIME_SLICE);
-    let (mut is_idle, mut erase_time) = (false, Instant::now() + FIRST_ERASE_DELAY);
+    let (mut is_idle, mut erasures) = (false, ErasureSchedule::new(Instant::now()));
     let mut spare_time = Instant::now();
     loop {
         let now = Instant::now();
@@ -126,7 +124,7 @@ fn run_writes(
             });
         }
         let received = match (wal.has_work(), is_idle) {
-            (false, _) => writes.recv_timeout(erase_time.min(spare_time).saturating_duration_since(now)),
+            (false, _) => writes.recv_timeout(POLL_INTERVAL),
             (true, false) => writes.recv_timeout(IDLE_DELAY),
             (true, true) => writes.recv_timeout(Duration::ZERO),
         };
@@ -136,13 +134,8 @@ fn run_writes(
             Err(RecvTimeoutError::Timeout) => {}
             Err(RecvTimeoutError::Disconnected) => return,
         }
-        let result = if Instant::now() >= erase_time {
-            erase_time = Instant::now() + ERASE_INTERVAL;
-            wal.start_erasure()
-        } else {
-            wal.reclaim_space(is_idle)
-        };
-        if let Err(error) = result {
+        let result = wal.reclaim_space(is_idle);
+        if let Err(error) = erasures.advance(&mut wal, &shared.erasure_requests, Instant::now()).and(result) {
             tracing::warn!(%error, "cannot reclaim WAL space");
             is_idle = false;
         }

@@ -27,12 +27,13 @@ fn get_unneeded_index(replica: &Replica, node_log_bytes: u64, context: &Context)
     // A witness starts at the copied index, and the other full voter may have nothing after it.
     let is_pinned = !replica.membership.witnesses.is_empty() && !context.health.is_disk_full;
     let max_index = if is_pinned { replica.copied_index } else { u64::MAX };
+    let expired_index = context.health.expired_indexes.get(&replica.shard).copied().unwrap_or(0);
     if replica.leadership.is_none() {
         let has_returned = |node| context.peers.get_uptime_ms(node, context.get_now_ms()) >= Some(RETURN_GRACE_MS);
         let mut others = replica.membership.iter_members().filter(|member| *member != replica.id);
         let is_unneeded = node_log_bytes > retained_bytes
             || others.all(|member| has_returned(member.get_node()) || is_gone(member.get_node()));
-        return if is_unneeded { max_index } else { 0 };
+        return if is_unneeded { max_index } else { expired_index.min(max_index) };
     }
     let needed = replica.iter_followers().filter_map(|(id, follower, progress)| {
         if let Some(retention) = follower.retention.filter(|_| !context.health.is_disk_full) {
@@ -40,7 +41,7 @@ fn get_unneeded_index(replica: &Replica, node_log_bytes: u64, context: &Context)
         }
         let factor = if context.peers.is_reachable(id.get_node()) { CATCH_UP_FACTOR } else { 1 };
         let is_retained = node_log_bytes <= retained_bytes.saturating_mul(factor) && !is_gone(id.get_node());
-        is_retained.then_some(progress.matched_index)
+        is_retained.then_some(progress.matched_index.max(expired_index))
     });
     needed.fold(max_index, u64::min)
 }

@@ -187,6 +187,26 @@ pub(super) fn advance_effect(
     Ok(EffectState::Started(Box::new(Dispatch { effect, committed_at_ms, elapsed_ms, is_from_version_1 })))
 }
 
+/// Removes the reads and the payload of each effect that `range` affects. Returns those effects, with why they must stop.
+pub(super) fn clear_effects(
+    transaction: &mut dyn crate::view::Transaction,
+    range: &super::ErasedRange<'_>,
+) -> Result<Vec<(ActionId, Cause)>> {
+    let (mut cleared, mut after_key) = (Vec::new(), None);
+    while let Some(item) = transaction.list_items(EFFECT_PREFIX, after_key.as_deref(), 1)?.pop() {
+        if let Some(id) = ActionId::parse_prefixed_key(EFFECT_PREFIX, &item.key)
+            && let Some(mut stored) = system::decode_item::<StoredEffect>(&item, |first, _| first)?
+            && (range.has_read(&stored.reads) || (range.has_action(&id) && stored.effect.payload.is_some()))
+        {
+            cleared.push((id, range.build_cause(&std::mem::take(&mut stored.reads))));
+            stored.effect.payload = None;
+            system::write_value(transaction, &item.key, &stored)?;
+        }
+        after_key = Some(item.key);
+    }
+    Ok(cleared)
+}
+
 /// Returns the scope of the action `id`, if the cloud is in its audience.
 fn find_scope(context: &mut Context<'_>, id: &ActionId) -> Result<Option<Scope>> {
     Ok(Scopes::load(context.transaction)?.find_scope(ScopeId::from_name(&id.request_id)))

@@ -130,3 +130,22 @@ pub(super) fn settle_success_writes(context: &mut Context<'_>, id: &ActionId, re
     context.transaction.set_author(context.principal.device);
     system::delete_value(context.transaction, &id.build_key(SUCCESS_WRITES_PREFIX))
 }
+
+/// Drops the stored writes of `range`. Returns `false` if the transaction has no room for all.
+pub(super) fn clear_success_writes(transaction: &mut dyn Transaction, range: &super::ErasedRange<'_>) -> Result<bool> {
+    let mut after_key = None;
+    while let Some(item) = transaction.list_items(SUCCESS_WRITES_PREFIX, after_key.as_deref(), 1)?.pop() {
+        if let Some(mut stored) = system::decode_item::<SuccessWrites>(&item, |first, _| first)?
+            && stored.writes.iter().any(|write| range.has_name(&write.key))
+        {
+            if !transaction.has_capacity() {
+                return Ok(false);
+            }
+            stored.writes.retain(|write| !range.has_name(&write.key));
+            stored.shared_keys.retain(|(_, key)| !range.has_name(key));
+            system::write_value(transaction, &item.key, &stored)?;
+        }
+        after_key = Some(item.key);
+    }
+    Ok(true)
+}

@@ -11,7 +11,7 @@ mod storage;
 
 use std::collections::BTreeMap;
 
-pub(super) use self::storage::add_watch;
+pub(super) use self::storage::{add_watch, clear_watches};
 pub use self::{
     reupload::ReuploadWatches,
     service::ServiceWatches,

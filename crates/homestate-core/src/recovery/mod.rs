@@ -44,6 +44,7 @@ pub fn check_request(context: &mut Context<'_>, request: &request::Request) -> R
             "only the operator may change membership or policy"
         }
         request::Request::Scope(crate::scope::Request::Create(_)) => "a scope with this name may be missing",
+        request::Request::Erasure(_) => "nothing can be erased, because a store may yet bring it back",
         Contract(AnswerApproval(_)) => "the action's decision may be missing",
         Contract(Refund { .. } | Report { .. }) => "the action's decision, outcome or refunds may be missing",
         Contract(request @ (Cancel { request_id } | GetStatus { request_id })) => {

@@ -17,7 +17,7 @@ pub const CLOUD_MEMBER: &str = "cloud";
 pub const MAX_SCOPES: usize = 64;
 const MAX_SCOPE_NAME_BYTES: usize = 64;
 
-/// It never changes, so a key is never rotated.
+/// Only the removal of a member changes it, so a key is never rotated.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ScopeRecord {
     pub id: ScopeId,
@@ -63,6 +63,12 @@ impl ScopeRecord {
     pub fn includes(&self, member: Option<&str>) -> bool {
         let is_listed = |member| self.members.is_empty() || self.members.iter().any(|listed| listed == member);
         member.map_or(self.has_cloud, is_listed)
+    }
+
+    /// Reports whether this is `earlier`, without the members that were removed since.
+    pub fn descends_from(&self, earlier: &Self) -> bool {
+        (self.id, &self.name, self.has_cloud) == (earlier.id, &earlier.name, earlier.has_cloud)
+            && self.members.iter().all(|member| earlier.members.contains(member))
     }
 
     /// A node decrypts for a signed-in member, so a private scope must include the cloud too.

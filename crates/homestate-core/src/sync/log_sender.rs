@@ -190,6 +190,16 @@ impl LogSender {
         Ok(())
     }
 
+    /// Sends the rest of the log as a staged catch-up without any write that was erased through `horizon`.
+    pub fn omit_erased(&mut self, log: &mut (impl LogSource + ?Sized), horizon: Position) -> Result<()> {
+        let staging = self.get_or_start_staging();
+        staging.pinned_end.take_if(|end| end.head.position < horizon);
+        staging.live_filter.take_if(|filter| filter.head < horizon);
+        self.omit_superseded(log)?;
+        self.get_or_start_staging().live_filter.iter_mut().for_each(|filter| filter.is_strict = true);
+        Ok(())
+    }
+
     /// Returns the next `Log` or `CatchUpEnd`, or `None` if the receiver has been sent everything.
     /// It is the message that `partial` is a prefix of, if that can be built again.
     pub fn poll_message(

@@ -177,6 +177,10 @@ declare_system_keys! {
     PurgeHorizon = "purge", Authority, Household, ByValue;
     /// Written with each retirement that may change a user item.
     Retirement = "retirement", Authority, Household, First;
+    /// The horizon of erasures, their records, and the deleted scopes.
+    Erasure = "erasure", Authority, Household, ByValue;
+    /// The id of a request that has removed a member.
+    MemberRemoval = "member-removal", Authority, Household, First;
     /// The last restore and its hold.
     Restore = "restore", Authority, Household, ByValue;
     /// The position at which the last reupload ended.
@@ -221,6 +225,10 @@ declare_system_keys! {
     Activations = "activations", Authority, Authority, First;
     /// The stores that a later one of their device has replaced.
     ReplacedStores = "replaced-stores", Authority, Authority, First;
+    /// The erasures that later rounds continue.
+    ErasureJobs = "erasing", Authority, Authority, First;
+    /// That a device was removed outside a restore hold.
+    FinalRemoval = "final-removal", Authority, Authority, First;
     /// The devices that are leaves.
     Leaves = "leaves", Authority, Authority, First;
     /// The progress of a running reupload.

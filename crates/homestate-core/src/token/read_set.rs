@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::{MAX_CHANGED_KEYS, Read, ReadToken, Selector, translate_lost_cursor, unseen_changes::UnseenChanges};
 use crate::{
     Knowledge, Result, Version,
+    erasure::Erasures,
     item::Item,
     system::{get_purge_horizon, get_repair_horizon},
     view::ItemView,
@@ -55,7 +56,7 @@ impl ReadSet {
 
     /// Returns, in order, up to [`MAX_CHANGED_KEYS`] keys that changed since they were read. An
     /// empty result means that every read is current. A prefix that cannot be checked (its cursor
-    /// is below the purge horizon, or `view` lacks what the reader saw) is reported itself.
+    /// is below the purge horizon or an erasure, or `view` lacks what the reader saw) is reported itself.
     pub fn find_stale_keys(&self, view: &mut (impl ItemView + ?Sized)) -> Result<Vec<String>> {
         self.find_stale_keys_except(view, &[])
     }
@@ -90,8 +91,16 @@ impl ReadSet {
         let mut changes = UnseenChanges::scan_log(view, scanned_reads, ignored)?;
         let repair_horizon = if changes.has_key_writes() { get_repair_horizon(view)? } else { 0 };
         let mut stale_keys = std::mem::take(&mut changes.listed_keys);
+        let cursors = self
+            .groups
+            .iter()
+            .zip(&groups)
+            .map(|((own, _), (translated, _))| translated.as_ref().unwrap_or(own).cursor);
+        let erasures = Erasures::load_after(view, cursors.map(|cursor| cursor.position).min().unwrap_or_default())?;
         for ((knowledge, reads), (translated, is_scannable)) in self.groups.iter().zip(groups) {
+            let position = translated.as_ref().unwrap_or(knowledge).cursor.position;
             for read in reads {
+                let is_scannable = is_scannable && (erasures.is_empty() || !erasures.may_affect(read, position));
                 match &read.selector {
                     Selector::Prefix(prefix) => stale_keys.extend((!is_scannable).then(|| prefix.clone())),
                     Selector::Key { key, versions, is_absent } => {

@@ -336,6 +336,26 @@ class Device:
         return self._device.create_scope(name, builtins.list(members))
 
     @translate_errors
+    def erase(self, prefix: str, *, scope: str | None = None) -> None:
+        """Online. Removes every version of every key that starts with `prefix`. It cannot be undone."""
+        self._device.erase_prefix(prefix, scope)
+
+    @translate_errors
+    def delete_scope(self, name: str) -> None:
+        """As `erase`, for a whole scope and its key."""
+        self._device.delete_scope(name)
+
+    @translate_errors
+    def remove_member(self, member: str) -> None:
+        """Online, owner only. Removes the member's devices, and deletes the scopes that have no other member."""
+        self._device.remove_member(member)
+
+    @translate_errors
+    def wait_for_erasure(self, timeout_s: float = 60) -> None:
+        """Returns once no node's files have what was erased so far."""
+        self._device.wait_for_erasure(round(timeout_s * 1000))
+
+    @translate_errors
     def list_scopes(self) -> builtins.list[ffi.ScopeInfo]:
         return self._device.list_scopes()
 

@@ -12,7 +12,7 @@ use axum::{
 use base64::{Engine, engine::general_purpose::STANDARD};
 use futures::stream;
 use homestate_api::MAX_PAGE_VALUE_BYTES;
-use homestate_backup::{CurrentLog, ExportedItems};
+use homestate_backup::{CurrentLog, ErasureRecords, ExportedItems};
 use homestate_core::{Error, HouseholdId, item::Item, view::ItemView};
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -70,6 +70,9 @@ pub async fn export_household(
             open_location,
         )
         .await?;
+        if head > 0 {
+            items.apply_erasures(node.query_household(household, |reader| ErasureRecords::load(reader)).await?);
+        }
         let mut later_keys = None;
         if body.with_deletions && head > 0 {
             add_current_keys(node, household, &mut items).await?;

@@ -72,7 +72,8 @@ pub fn read_shard(
     // Omitted events count too, so that they bound the work. One more shows whether any follows.
     let mut remaining_count = limit;
     while page.cursor.offset < end.offset {
-        for event in log.read_events(page.cursor.offset, remaining_count + 1)? {
+        let (events, next_offset) = log.read_events(page.cursor.offset, remaining_count + 1)?;
+        for (offset, event) in events {
             let is_archived = event.position <= get_archived_position(event.household);
             // The household was deleted, or has been restored without this commit.
             let head = storage.get_household(event.household).map(|household| household.get_head().position);
@@ -81,8 +82,9 @@ pub fn read_shard(
                 return Ok(ShardRead::Page(ShardPage { has_more: is_omitted || is_archived, ..page }));
             }
             page.events.extend((!is_omitted).then_some(event));
-            (page.cursor.offset, remaining_count) = (page.cursor.offset + 1, remaining_count - 1);
+            (page.cursor.offset, remaining_count) = (offset + 1, remaining_count - 1);
         }
+        page.cursor.offset = next_offset;
     }
     Ok(ShardRead::Page(page))
 }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use homestate_core::{
-    DeviceId, Error, HouseholdId,
+    DeviceId, Error, HouseholdId, erasure,
     escrow::Directive,
     log::HouseholdLog,
     record::Append,
@@ -121,8 +121,11 @@ impl HostIo for NodeIo<'_> {
         Ok(Some((message, frame.len())))
     }
 
-    fn queue_message(&self, connection: &mut Box<Connection>, message: Message) -> Result<(), Ending> {
-        if let Message::Response { result, .. } = &message {
+    fn queue_message(&self, connection: &mut Box<Connection>, mut message: Message) -> Result<(), Ending> {
+        if let Message::Response { result, .. } = &mut message {
+            if let Ok(Response::Erasure(erasure::Response::Files { horizon, remainder })) = result {
+                *remainder = self.node.poll_erased_files(self.household, *horizon);
+            }
             result.iter().for_each(|response| self.node.metrics.count_response(response));
             if self.node.is_reply_dropped() {
                 return Err(Ending::Reset);

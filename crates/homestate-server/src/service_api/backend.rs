@@ -256,6 +256,8 @@ impl HouseholdBackend {
         }
         Ok(match self.encode_request(request).await? {
             Request::CreateScope(request) => Response::CreateScope(self.create_scope(request).await?),
+            Request::DeleteScope(request) => Response::DeleteScope(self.delete_scope(request).await?),
+            Request::Erase(request) => Response::Erase(self.erase_prefix(request).await?),
             Request::Put(put) => Response::Put(Written { version: self.submit_writes(put.into()).await?.versions[0] }),
             Request::Delete(delete) => {
                 Response::Delete(Written { version: self.submit_writes(delete.into()).await?.versions[0] })

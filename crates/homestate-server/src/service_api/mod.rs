@@ -5,6 +5,7 @@
 //! [JWT](crate::sign_in) is its member.
 
 mod backend;
+mod erasure;
 mod item_reads;
 mod large_actions;
 mod scopes;

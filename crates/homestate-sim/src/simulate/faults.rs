@@ -27,6 +27,9 @@ impl Household {
         if self.kinds.contains(Kind::Scopes) {
             self.run_scope_client(cloud)?;
         }
+        if self.kinds.contains(Kind::Erasure) {
+            self.run_erasure_client(cloud)?;
+        }
         if self.kinds.contains(Kind::Leaves) {
             self.change_subscription()?;
         }
@@ -51,7 +54,7 @@ impl Household {
                 self.build_client(cloud, index, fresh_device).run_operation()?;
             }
             // A later action must not declare a read of the keys that the history omits.
-            let has_omitted_keys = self.kinds.contains(Kind::Family);
+            let has_omitted_keys = self.kinds.contains(Kind::Family) || self.kinds.contains(Kind::Erasure);
             self.devices[index].reads.retain(|read| !(has_omitted_keys && read.token.read.get_name().is_empty()));
         }
         if self.kinds.contains(Kind::Service) && self.random.random_bool(0.05) {

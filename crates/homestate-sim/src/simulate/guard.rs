@@ -45,4 +45,8 @@ impl RollbackGuard for SimulatedGuard {
     fn load_submissions(&self, holder: HolderId) -> io::Result<Vec<Vec<u8>>> {
         self.files.load_submissions(holder)
     }
+
+    fn retain_submissions(&self, holder: HolderId, is_kept: &dyn Fn(&[u8]) -> bool) -> io::Result<()> {
+        self.files.retain_submissions(holder, is_kept)
+    }
 }

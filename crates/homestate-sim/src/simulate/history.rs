@@ -19,6 +19,7 @@ pub struct History {
     pub trace: DefaultHasher,
     pub outcomes: OutcomeChecker,
     pub scopes: super::scopes::ScopeChecker,
+    pub erasures: super::erasure::Erasures,
     /// By the version of a copy in any log, that of its original.
     pub original_versions: BTreeMap<Version, Version>,
     /// By the version that its author's repair has given a write, its earlier one.
@@ -63,6 +64,7 @@ impl History {
             writer,
             outcomes,
             scopes: Default::default(),
+            erasures: Default::default(),
             time_ns: 0,
             trace,
             original_versions,

@@ -131,6 +131,7 @@ impl Household {
                     .extend(socket.map(|socket| Connection::to_cloud(index, socket, round_trip, cloud.now_ms)));
             }
         }
+        self.record_put_progress(cloud);
         let (max_delay_ms, random, history) = (self.max_delay_ms, &mut self.random, &mut self.history);
         let mut context = StepContext {
             now_ms: cloud.now_ms,
@@ -297,6 +298,9 @@ impl Household {
         self.check_servers(cloud)?;
         if self.history.scopes.is_enabled {
             self.check_scopes(cloud)?;
+        }
+        if self.kinds.contains(super::kinds::Kind::Erasure) {
+            self.check_erasures(cloud)?;
         }
         self.check_surviving_writes(cloud)?;
         self.record_copies(cloud)?;

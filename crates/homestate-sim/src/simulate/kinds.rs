@@ -70,6 +70,9 @@ pub enum Kind {
     /// Half of the devices write and submit actions in private scopes, and the others must not learn of it. One seed in
     /// 16 runs a second time with it.
     Scopes,
+    /// Devices and the operator erase prefixes, delete scopes and remove a member. No seed draws it, and it does not combine
+    /// with `policy`.
+    Erasure,
 }
 
 #[derive(Clone, Debug, Default)]

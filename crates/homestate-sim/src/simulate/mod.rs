@@ -12,6 +12,7 @@ mod damage;
 mod damaged_writes;
 mod destroyed_actions;
 mod device;
+mod erasure;
 mod family;
 mod faults;
 mod feed;

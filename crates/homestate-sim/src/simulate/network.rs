@@ -131,7 +131,10 @@ impl Endpoint {
         outgoing: &mut Stream,
         context: &mut StepContext<'_>,
     ) -> Result<bool> {
-        let messages = self.incoming.receive_messages(context.now_ms)?;
+        let mut messages = self.incoming.receive_messages(context.now_ms)?;
+        if messages.extract_if(.., |message| matches!(message, Message::EraseStore)).count() > 0 {
+            super::erasure::check_store_erasure(device, context)?;
+        }
         if !messages.is_empty() || !self.exchange.is_awaiting_reply() {
             self.progress_ms = context.now_ms;
         }
@@ -251,8 +254,10 @@ impl Endpoint {
             // The sessions of a copy count against the same limit.
             Some(homestate::Error::Closed(CloseReason::Unavailable)) if device.has_copy => Ok(false),
             // A session that the device has left may still deliver the message that its next one resumes.
+            // An erasure discards the partial messages too.
             Some(error @ homestate::Error::Closed(_))
-                if self.may_have_lost_upload && error.to_string().contains("another session replaced") =>
+                if (self.may_have_lost_upload || context.history.erasures.has_request())
+                    && error.to_string().contains("another session replaced") =>
             {
                 context.history.count_event("sync.partial_upload_replaced");
                 Ok(false)

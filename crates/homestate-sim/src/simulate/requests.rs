@@ -9,7 +9,7 @@ use homestate::{
 };
 use homestate_check::history::{ActionId, Operation};
 use homestate_core::{
-    Error, contract, membership,
+    Error, contract, erasure, membership,
     request::{Request, Response},
 };
 use rand::{Rng as _, seq::IndexedRandom};
@@ -21,6 +21,7 @@ use super::{
     household::Household,
     kinds::Kind,
     operator::OperatorRequest,
+    scopes::GUEST,
     workload::{BUDGET, POLICY},
 };
 use crate::fleet::household::parse_action_id;
@@ -41,6 +42,8 @@ pub(super) enum Purpose {
     Removal(DeviceId),
     Refund { action: ActionId, amount: u64 },
     Verdict(ActionId),
+    ErasableScope(usize),
+    Erasure(usize),
     Scope { index: usize, sender: Option<usize> },
 }
 
@@ -87,6 +90,7 @@ impl Household {
 
     pub fn request_creation(&mut self, cloud: &mut Cloud) -> Result<()> {
         self.history.scopes.is_enabled = self.kinds.contains(Kind::Scopes);
+        self.history.scopes.has_guest = self.kinds.contains(Kind::Erasure) && !self.history.scopes.is_enabled;
         let mut policy = serde_json::from_str(POLICY)?;
         if self.kinds.contains(Kind::Family) {
             super::family::add_approval_rule(&mut policy);
@@ -184,7 +188,12 @@ impl Household {
             return Ok(());
         }
         self.history.count_event("device.removal");
-        let request = Request::Membership(membership::Request::RemoveDevice { device });
+        let request = if !is_by_operator && self.history.scopes.get_member(device) == GUEST {
+            self.history.count_event("erasure.member");
+            Request::Erasure(erasure::Request::RemoveMember { id: device.0, member: GUEST.to_owned() })
+        } else {
+            Request::Membership(membership::Request::RemoveDevice { device })
+        };
         self.send_request(cloud, Purpose::Removal(device), (!is_by_operator).then_some(owner), request);
         if is_by_operator && self.is_held(cloud)? {
             self.history.count_event("device.removal_during_hold");
@@ -266,6 +275,8 @@ impl Household {
         match (request.purpose, result) {
             (Purpose::Creation | Purpose::Split, Ok(_)) => {}
             (Purpose::Scope { index, sender }, result) => self.handle_scope_result(cloud, (index, sender), result)?,
+            (Purpose::ErasableScope(index), result) => self.handle_erasable_scope(cloud, index, result),
+            (Purpose::Erasure(index), result) => self.handle_erasure_result(cloud, index, result)?,
             (Purpose::Verdict(_), Ok(_)) => self.history.count_event("gate.verdict"),
             // The action may be decided or wait for something else by now. One that still needs an answer gets another.
             (Purpose::Verdict(_), Err(Error::InvalidInput(_))) => {}

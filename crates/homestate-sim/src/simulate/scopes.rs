@@ -28,6 +28,8 @@ use super::{
 };
 
 const OUTSIDER: &str = "outsider";
+pub(super) const GUEST: &str = "guest";
+const GUEST_DEVICE: DeviceId = DeviceId(3);
 const MARKER: &str = "marked-plaintext";
 /// Is in a value that every device receives. It is large enough to be compressed.
 const CONTROL_MARKER: &str = "control-plaintext";
@@ -53,6 +55,8 @@ pub enum Leak {
 #[derive(Default)]
 pub struct ScopeChecker {
     pub is_enabled: bool,
+    /// [`GUEST_DEVICE`] has a member of its own, whose removal removes it.
+    pub has_guest: bool,
     pub leak: Option<Leak>,
     /// The stored idempotency key, or else the stored request id, of each effect that has happened.
     effect_ids: Vec<String>,
@@ -67,7 +71,13 @@ pub struct ScopeChecker {
 
 impl ScopeChecker {
     pub fn get_member(&self, device: DeviceId) -> &'static str {
-        if self.is_enabled && device.0.is_multiple_of(2) { OUTSIDER } else { MEMBER }
+        if self.is_enabled && device.0.is_multiple_of(2) {
+            OUTSIDER
+        } else if self.has_guest && device == GUEST_DEVICE {
+            GUEST
+        } else {
+            MEMBER
+        }
     }
 
     pub fn record_effect(&mut self, effect: &Effect) {
@@ -96,7 +106,7 @@ fn append_expanded(output: &mut Vec<u8>, bytes: &[u8]) {
 }
 
 /// Returns every column of every table, expanded.
-fn dump_store(store: &Store) -> Result<Vec<u8>> {
+pub(super) fn dump_store(store: &Store) -> Result<Vec<u8>> {
     Ok(store.read(|transaction| {
         let (connection, mut output) = (transaction.get_connection(), Vec::new());
         let mut tables = connection.prepare("SELECT name FROM sqlite_schema WHERE type = 'table'")?;
@@ -113,7 +123,7 @@ fn dump_store(store: &Store) -> Result<Vec<u8>> {
     })?)
 }
 
-fn contains(bytes: &[u8], pattern: impl AsRef<[u8]>) -> bool {
+pub(super) fn contains(bytes: &[u8], pattern: impl AsRef<[u8]>) -> bool {
     memmem::find(bytes, pattern.as_ref()).is_some()
 }
 
@@ -235,7 +245,7 @@ impl Household {
     pub fn check_scopes(&mut self, cloud: &mut Cloud) -> Result<()> {
         let log = cloud.cluster.reference.get_log(self.id);
         let mut keys = Vec::new();
-        for record in scope::list_scopes(log)? {
+        for record in scope::list_scopes(log)?.into_iter().filter(|record| record.name.starts_with("private-")) {
             let Some(stored) = StoredScopeKey::load(log, record.id)? else {
                 bail!("the cloud has lost the key of {record:?}")
             };

@@ -44,6 +44,7 @@ pub fn build_setup(options: &StorageOptions, wall_origin_ms: u64) -> Setup {
         let options = StorageOptions { file_system: Arc::new(disk.file_system.clone()), ..options.clone() };
         Ok(Arc::new(StorageStateMachine {
             is_stopping: Arc::default(),
+            expired_indexes: Arc::default(),
             storage: Storage::open("/storage", options)?,
             backlog_bytes: usize::MAX,
             disk_reserve: Arc::default(),

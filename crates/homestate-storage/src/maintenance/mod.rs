@@ -15,12 +15,14 @@ mod tombstones;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use homestate_core::restore;
+use roaring::RoaringTreemap;
 
 pub use self::policy::{is_indexing_due, is_indexing_postponable};
 use self::{retention::Retention, steps::CompactionPlan};
 use crate::{
     Result, StorageError,
     background::get_unix_time_s,
+    erasure::DUE_TIME_S,
     error::PathContext,
     format::{
         catalog::{LogState, TailFile},
@@ -52,17 +54,32 @@ impl Job {
 
 impl Node {
     pub(crate) fn maintain_household(&self, household: &Arc<Household>, job: Job) -> Result<()> {
+        self.compact_without(household, job, RoaringTreemap::new())
+    }
+
+    /// Also drops the live writes at `dropped_positions`. Only an event segment has any, because the index keeps them.
+    pub(crate) fn compact_without(
+        &self,
+        household: &Arc<Household>,
+        job: Job,
+        dropped_positions: RoaringTreemap,
+    ) -> Result<()> {
         let mut maintenance = household.maintenance.lock();
+        let erasure_count = household.state.lock().erasure_count;
         let log = self.seal_tail(household)?;
         let result = self
-            .run_step(household, || self.run_job(household, &log, job))
+            .run_step(household, || self.run_job(household, &log, job, Retention::for_dropped(dropped_positions)))
             .and_then(|plan| plan.map_or(Ok(()), |plan| self.finish_compaction(household, plan, &mut maintenance)));
         let mut writer = self.writer.lock();
         writer.schedule_cleanup(household);
-        if job == Job::Erase && result.is_ok() {
-            let written = &mut household.state.lock().written;
+        let mut state = household.state.lock();
+        if state.erasure_count != erasure_count {
+            state.written.modified_since_s = Some(DUE_TIME_S);
+        } else if job == Job::Erase && result.is_ok() {
+            let written = &mut state.written;
             written.modified_since_s = (written.get_tail_bytes() > 0).then(|| get_unix_time_s(&self.directory));
         }
+        drop(state);
         self.mark_dirty();
         result.map_err(|error| self.report_error(household.id, error))
     }
@@ -94,7 +111,13 @@ impl Node {
     }
 
     /// Returns the compaction that remains after the first step.
-    fn run_job(&self, household: &Household, log: &LogState, job: Job) -> Result<Option<CompactionPlan>> {
+    fn run_job(
+        &self,
+        household: &Household,
+        log: &LogState,
+        job: Job,
+        mut retention: Retention,
+    ) -> Result<Option<CompactionPlan>> {
         let directory = self.get_household_directory(household);
         for file in log.iter_tail_files() {
             open_truncated(&file.id.get_path(&directory), file.length)?;
@@ -118,7 +141,7 @@ impl Node {
         let max_range_bytes = self.compute_max_range_bytes()?;
         let select_segments =
             |manifest: &Manifest| policy::select_segments(manifest, &self.options, job == Job::Erase, max_range_bytes);
-        let (mut ranges, mut retention) = (select_segments(&manifest), Retention::default());
+        let mut ranges = select_segments(&retention.count_as_live(&manifest));
         if !ranges.is_empty() && restore::is_hold_item(&restore_item) {
             retention =
                 Retention::load(&mut LogCache::load(self.get_household_directory(household), log)?, &restore_item)?;

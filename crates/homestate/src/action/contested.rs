@@ -18,6 +18,7 @@ use std::collections::BTreeMap;
 use homestate_core::{
     Knowledge, Position,
     contract::{ActionId, ActionRecord, ContestedCause, ContestingWrites, Submission, have_stores_coexisted},
+    erasure::Erasures,
     knowledge::VersionVector,
     view::ItemView,
 };
@@ -27,6 +28,7 @@ use self::{
 };
 use super::{
     entry::LocalTime,
+    erasure::has_erased_read,
     own_actors::{delete_own_actors, record_own_actor},
     watch_index::{SelectorId, Watch, WatchIndex, WatchKind, list_watches, read_watch, visit_unseen_watches},
 };
@@ -64,6 +66,7 @@ pub(super) struct Watches {
     had_several_stores: bool,
     /// The cursor at the load, until the first step has compared the store with its guard.
     loaded_position: Option<Position>,
+    erased: Contested,
     refusals: Refusals,
     retention: Retention,
     pub acknowledger: Acknowledger,
@@ -87,6 +90,7 @@ impl Watches {
             new_gated_watches: Vec::new(),
             had_several_stores: false,
             loaded_position: Some(head),
+            erased: Contested::new(),
             refusals: Refusals::load(transaction)?,
             retention: Retention::default(),
             acknowledger: Acknowledger::default(),
@@ -184,7 +188,7 @@ impl Watches {
         }
         (self.checked_position, self.received_position) = (cursor.position, cursor.position);
         self.checked_unpositioned = unpositioned;
-        contested.extend(unsubscribed);
+        contested.extend(unsubscribed.into_iter().chain(self.erased.drain(..)));
         self.end_old_watches(transaction, &mut contested, now)?;
         self.save_position(transaction, has_changes).map(|()| contested)
     }
@@ -208,6 +212,20 @@ impl Watches {
             }
         }
         transaction.delete_document(UNSUBSCRIPTION_DOCUMENT).map(|()| contested)
+    }
+
+    /// Removes the watches with a read that an erasure since has covered, or may have changed. [`Self::take_contested`]
+    /// returns their commits.
+    pub fn remove_erased(&mut self, transaction: &mut StoreTransaction<'_>, erasures: &Erasures) -> Result<()> {
+        for (id, watch) in list_watches(transaction)? {
+            if has_erased_read(&watch.reads, erasures)
+                || watch.reads.iter().any(|read| erasures.may_affect(read, watch.position))
+            {
+                self.end_watch(transaction, id, &watch)?;
+                self.erased.push((watch.request_id, ContestedCause::Unverifiable));
+            }
+        }
+        self.refusals.remove_erased(transaction, erasures)
     }
 
     /// A new copy's writes arrive ahead of its record, and count as this store's until then.

@@ -2,7 +2,7 @@
 
 use homestate_core::contract::{ContentHash, JsonText, Submission, is_same_content};
 
-use super::coordinator::Step;
+use super::{coordinator::Step, erasure::is_in_deleted_scope};
 use crate::{Result, StoreTransaction};
 
 const DOCUMENT_PREFIX: &str = "payload/";
@@ -32,8 +32,11 @@ fn read_end_offset(transaction: &StoreTransaction<'_>) -> Result<u64> {
 }
 
 /// Call it when the store stops keeping `submission`.
-pub(super) fn keep_payload(step: &Step<'_, '_>, submission: &Submission) -> Result<()> {
+pub(super) fn keep_payload(step: &mut Step<'_, '_>, submission: &Submission) -> Result<()> {
     let Submission { payload: Some(payload), request_id, content_hash, .. } = submission else { return Ok(()) };
+    if step.transaction.get_store().is_erased() || is_in_deleted_scope(step.transaction, request_id)? {
+        return Ok(());
+    }
     let end_offset = read_end_offset(step.transaction)? + (request_id.len() + payload.as_str().len()) as u64;
     let name = format!("{DOCUMENT_PREFIX}{end_offset:016x}/{}/{request_id}", step.now.wall_ms);
     step.transaction.write_document(&name, &(content_hash, payload))?;
@@ -50,6 +53,15 @@ pub(super) fn delete_payloads_before(step: &Step<'_, '_>, offset: u64) -> Result
         step.transaction.delete_document(&name)?;
     }
     Ok(())
+}
+
+/// Deletes the payloads of the stored request ids for which `is_erased` is true.
+pub(super) fn delete_payloads(transaction: &StoreTransaction<'_>, is_erased: impl Fn(&str) -> bool) -> Result<()> {
+    let mut names = Vec::new();
+    transaction.visit_document_names(DOCUMENT_PREFIX, |name| {
+        names.extend(Name::parse(name).filter(|parts| is_erased(parts.request_id)).map(|_| name.to_owned()))
+    })?;
+    names.iter().try_for_each(|name| transaction.delete_document(name))
 }
 
 /// A copy of this store may have used the request id for other content than `content_hash`.

@@ -10,6 +10,7 @@ use std::{
 use homestate_core::{
     Cursor, Position,
     contract::{self, ActionId, ActionRecord, Commit, ContentHash, Executor, Submission, WATCH_DURATION_MS},
+    erasure::Erasures,
     token::ReadSet,
     view::ItemView,
 };
@@ -20,6 +21,7 @@ use super::{
     contested::lost_reads::read_unwatched_position,
     coordinator::Step,
     entry::{Entry, LocalTime},
+    erasure::has_erased_read,
     watch_index::{Watch, WatchKind, list_watches},
 };
 use crate::{BootTime, Result, StoreTransaction, store::rewind::is_reuploading};
@@ -101,6 +103,11 @@ pub(super) fn log_submission(step: &Step<'_, '_>, submission: &Submission, expir
     Ok(())
 }
 
+/// As [`has_erased_read`], for an `entry` of the guard's log.
+pub(super) fn has_erased_entry(entry: &[u8], erasures: &Erasures) -> bool {
+    postcard::from_bytes::<LoggedSubmission>(entry).is_ok_and(|logged| has_erased_read(&logged.reads, erasures))
+}
+
 /// Those that may still commit, or whose effects are unclaimed.
 #[derive(Default)]
 pub(super) struct LostSubmissions {
@@ -126,6 +133,11 @@ impl LostSubmissions {
             self.submissions.insert(lost.request_id.clone(), lost);
         }
         Ok(())
+    }
+
+    pub fn remove_erased(&mut self, transaction: &StoreTransaction<'_>, erasures: &Erasures) -> Result<()> {
+        let mut erased = self.submissions.extract_if(.., |_, lost| has_erased_read(&lost.reads, erasures));
+        erased.try_for_each(|(_, lost)| transaction.delete_document(&lost.build_document_name()))
     }
 
     /// Returns the cursor's position at the submission of `request_id`.

@@ -38,6 +38,7 @@ pub(crate) mod download_count;
 mod early_writes;
 mod effect_queue;
 pub(crate) mod entry;
+mod erasure;
 mod groups;
 pub(crate) mod guard;
 mod handler;

@@ -55,6 +55,13 @@ pub(crate) fn read_key(transaction: &StoreTransaction<'_>, id: ScopeId) -> Resul
     Ok(key)
 }
 
+/// Deletes the key of each scope for which `is_kept` is false.
+pub(crate) fn retain_keys(transaction: &StoreTransaction<'_>, is_kept: impl Fn(ScopeId) -> bool) -> Result<()> {
+    transaction.get_store().keyring.0.lock().retain(|id, _| is_kept(*id));
+    let mut ids = list_keys(transaction)?.map(|stored| stored.record.id).filter(|id| !is_kept(*id));
+    ids.try_for_each(|id| transaction.delete_document(&format!("{DOCUMENT_PREFIX}{id}")))
+}
+
 /// Returns the records that came with the keys.
 pub(super) fn list_records(transaction: &StoreTransaction<'_>) -> Result<Vec<ScopeRecord>> {
     Ok(list_keys(transaction)?.map(|stored| stored.record).collect())

@@ -18,6 +18,9 @@ const CHECKPOINT_BUSY_TIMEOUT: Duration = Duration::from_millis(20);
 /// with a commit, and its thread may be descheduled meanwhile.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// The copy that [`rewrite_pages`] makes of a larger database is a temporary file.
+const MAX_MEMORY_COPY_BYTES: u64 = 64 << 20;
+
 const SCHEMA: &str = "
     CREATE TABLE state (id INTEGER PRIMARY KEY, document BLOB NOT NULL);
     CREATE TABLE epochs (first_position INTEGER PRIMARY KEY, id INTEGER NOT NULL);
@@ -130,6 +133,14 @@ fn run_checkpoint(connection: &Connection, statement: &str) -> Result<bool> {
 /// Returns whether no reader prevented it.
 pub(super) fn truncate_wal(connection: &Connection) -> Result<bool> {
     run_checkpoint(connection, "PRAGMA wal_checkpoint(TRUNCATE)")
+}
+
+/// Rewrites every page. SQLite zeroes a deleted row, but not the copies that rebalancing has left in unused parts of pages.
+pub(super) fn rewrite_pages(connection: &Connection) -> Result<()> {
+    let byte_count = query_count(connection, "PRAGMA page_count")? * query_count(connection, "PRAGMA page_size")?;
+    connection.pragma_update(None, "temp_store", if byte_count > MAX_MEMORY_COPY_BYTES { "FILE" } else { "MEMORY" })?;
+    let result = connection.execute_batch("VACUUM");
+    Ok(result.and(connection.pragma_update(None, "temp_store", "MEMORY"))?)
 }
 
 /// Removes the free pages and the WAL's contents from the files, and frees the page cache.

@@ -75,6 +75,12 @@ pub(super) fn scan_entries(
     }
 }
 
+/// Rewrites every block, so that no bound is a removed key.
+pub(super) fn pack_blocks(connection: &Connection) -> Result<()> {
+    MapEditor::new(connection, usize::MAX)?.finish()?;
+    BlockEditor::new_packing(connection, &BASE_TABLE)?.finish()
+}
+
 /// The first two arguments are numbers of blocks.
 fn should_merge(base_count: usize, recent_count: usize, edit_count: usize) -> bool {
     let added_count = edit_count / ENTRIES_PER_BLOCK;

@@ -23,6 +23,7 @@ mod compaction;
 mod database;
 #[allow(missing_docs, reason = "it is exported only by `crate::internal`")]
 mod documents;
+mod erasure;
 mod files;
 mod history;
 mod hot_records;
@@ -31,6 +32,7 @@ pub(crate) mod integrity;
 mod item_cache;
 mod items;
 mod journal;
+mod kept_writes;
 mod leaf;
 mod levels;
 mod loader;
@@ -79,6 +81,7 @@ pub use self::{
     changes::{Change, ChangePage},
     database::FORMAT_VERSION,
     items::{ItemPage, ItemRead, PageRequest, Write},
+    kept_writes::KeptWrites,
     leaf::LeafSubscription,
     search::{SearchHits, SearchOptions},
     status::{Status, VersionSummary},
@@ -122,6 +125,8 @@ pub struct Store {
     /// A copy of the state's flag, readable without waiting for a lock.
     is_repairing: AtomicBool,
     rebuild_count: AtomicU64,
+    /// See [`Self::is_erased`].
+    is_erased: AtomicBool,
     /// The last write of the rollback guard had a debit, and failed.
     pub(crate) has_unguarded_debit: AtomicBool,
     pub(crate) actions: ActionRuntime,
@@ -219,6 +224,7 @@ impl Store {
         let state = State::load(&connection)?;
         let store = Self {
             is_leaf: documents::read_bytes(&connection, leaf::DOCUMENT_NAME)?.is_some(),
+            is_erased: AtomicBool::new(documents::read_bytes(&connection, erasure::ERASED_DOCUMENT)?.is_some()),
             has_unguarded_debit: AtomicBool::new(false),
             is_repairing: AtomicBool::new(state.is_repairing),
             rebuild_count: AtomicU64::new(0),

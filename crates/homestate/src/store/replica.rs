@@ -12,6 +12,7 @@ use homestate_core::{
     limits::MAX_TRANSACTION_BYTES,
     log::{ActorEntry, CatchUpEndCache, LogSource, Replica, RequiredBatch, Takeovers, Withholding},
     record::Record,
+    scope::ScopeRecord,
     sync::check_sequences,
     system,
     view::ItemView,
@@ -25,6 +26,7 @@ use super::{
     chunk::ChunkWriter,
     history,
     index::{self, IndexRow, KeyRange, Location, Placement, RowFilter, RowWriter},
+    kept_writes::keep_late_writes,
     leaf::{LeafState, relay, reload},
     pending::{self, Deletion},
     records::{self, RecordBuilder},
@@ -299,9 +301,11 @@ impl Replica for StoreTransaction<'_> {
             relay::check_required_writes(self, writes)?;
         }
         Ok(self.run_mutation(|this| {
+            // Its readers report a malformed record. It must not stop the download.
+            let former_scopes = core::scope::list_scopes(this).unwrap_or_default();
             match reload::is_reloading(this)? {
-                true => reload::finish_reload(this, end, live_positions)?,
-                false => reveal_catch_up(this, end, live_positions, has_parts)?,
+                true => reload::finish_reload(this, end, live_positions, &former_scopes)?,
+                false => reveal_catch_up(this, end, live_positions, has_parts, &former_scopes)?,
             }
             LeafState::resolve_scopes(this)
         })?)
@@ -349,6 +353,7 @@ pub(super) fn reveal_catch_up(
     end: &CatchUpEnd,
     live_positions: &RoaringTreemap,
     has_parts: bool,
+    former_scopes: &[ScopeRecord],
 ) -> Result<()> {
     transaction.flush_index()?;
     let mut required = transaction.get_staged_required_writes()?;
@@ -360,6 +365,7 @@ pub(super) fn reveal_catch_up(
     (transaction.state.head, transaction.state.compaction_horizon, transaction.state.staged) =
         (end.head, end.head.position, None);
     transaction.state.is_reuploading = false;
+    keep_late_writes(transaction, former_scopes, &end.actors)?;
     let dropped_writes = read_dropped_writes(transaction, &end.actors)?;
     record_positioned_actors(transaction, &end.actors, Deletion::default())?;
     rebuild_overlay(transaction, Some(live_positions))?;

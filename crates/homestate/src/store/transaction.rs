@@ -357,6 +357,10 @@ impl ItemView for StoreTransaction<'_> {
     }
 
     fn check_subscribed(&mut self, name: &str) -> core::Result<()> {
+        if self.store.is_erased() {
+            let cause = "this device was removed and has erased the household's data; only its export works";
+            return Err(core::Error::PermissionDenied(cause.to_owned()));
+        }
         LeafState::load(self)?.map_or(Ok(()), |state| state.check_name(self, name))
     }
 

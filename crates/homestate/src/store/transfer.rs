@@ -80,7 +80,7 @@ impl Line {
     }
 }
 
-fn write_lines(
+pub(super) fn write_lines(
     item: &Item,
     scope: Option<&str>,
     replaces_conflict: bool,

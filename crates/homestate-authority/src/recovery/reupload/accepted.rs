@@ -65,7 +65,13 @@ impl AcceptedWrites {
     ) -> Result<MarkerRules> {
         let (stored, removed_devices) = self.find_rules_through(overlay, last_log)?;
         let policy = stored.map(|stored| stored.policy).unwrap_or_default().into();
-        Ok(MarkerRules { purge_horizon, removed_devices, policy, positioned_versions: self.positioned.clone() })
+        Ok(MarkerRules {
+            purge_horizon,
+            removed_devices,
+            policy,
+            positioned_versions: self.positioned.clone(),
+            fork: None,
+        })
     }
 
     /// Returns the rules for such writes. Their log has applied each policy and removal that the device has seen, and

@@ -110,7 +110,7 @@ impl Evaluator<'_> {
         {
             let rules =
                 self.load_accepted_writes(&reupload)?.build_rules(&mut self.overlay, reupload.get_purge_horizon())?;
-            return self.append_uploaded_writes(&reupload.principal, &rules, copies).map(drop);
+            return self.append_uploaded_writes(&reupload, rules, copies).map(drop);
         }
         let mut current = match report_merge {
             Some(current) => current,
@@ -143,6 +143,7 @@ impl Evaluator<'_> {
         upload::discard_upload(&mut self.overlay, reupload.principal.device)?;
         self.overlay.replace_authority_only_item(REUPLOAD_KEY, None)?;
         self.household.reload(&mut self.overlay)?;
+        self.household.erasure.finish_report(&mut self.overlay)?;
         upload::discard_uploads(&mut self.overlay, &self.household.marker_rules.removed_devices)?;
         // A device whose removal was lost may have submitted actions since the restore.
         for device in removed_devices {
@@ -171,13 +172,13 @@ impl Evaluator<'_> {
             self.household.marker_rules.policy.take();
             if let Some(copies) = skipped::build_copies(&mut self.overlay, device, &batch)? {
                 let rules = accepted.build_rules(&mut self.overlay, purge_horizon)?;
-                if !self.append_uploaded_writes(&reupload.principal, &rules, copies)? {
+                if !self.append_uploaded_writes(&reupload, rules, copies)? {
                     break;
                 }
             }
             if let Some(prefix) = accepted.find_prefix(&batch)? {
                 let rules = accepted.build_prefix_rules(&mut self.overlay, purge_horizon, &prefix)?;
-                if !self.append_uploaded_writes(&reupload.principal, &rules, prefix)? {
+                if !self.append_uploaded_writes(&reupload, rules, prefix)? {
                     break;
                 }
             }
@@ -185,7 +186,7 @@ impl Evaluator<'_> {
             let positioned_versions = accepted.positioned.clone();
             let rules =
                 ingest::MarkerRules { purge_horizon, removed_devices, positioned_versions, ..Default::default() };
-            if !self.append_uploaded_writes(&reupload.principal, &rules, batch)? {
+            if !self.append_uploaded_writes(&reupload, rules, batch)? {
                 break;
             }
             // The recheck may need a value of which the log has only the version.
@@ -202,10 +203,11 @@ impl Evaluator<'_> {
     /// Appends the writes of `batch` that the log lacks. Returns `false` if their markers have filled the round.
     fn append_uploaded_writes(
         &mut self,
-        principal: &Principal,
-        rules: &ingest::MarkerRules,
+        Reupload { principal, fork, .. }: &Reupload,
+        rules: ingest::MarkerRules,
         batch: Batch,
     ) -> Result<bool> {
+        let rules = &ingest::MarkerRules { fork: Some(*fork), ..rules };
         let copied_versions = &mut self.household.recovery.get_merge().copied_versions;
         let Some(system_keys) = ingest::ingest_batch(&mut self.overlay, rules, batch, copied_versions)? else {
             return Ok(false);

@@ -416,6 +416,7 @@ impl Recheck {
                 && self.keys.contains(header.key)
                 && !self.forbidden_writes.contains_key(&version)
                 && !self.excluded_versions.contains(&version)
+                && !report_merge.may_be_erased(header, (self.pass == Some(Pass::CopyValues)).then_some(position))
                 && (self.replaced_versions.contains(&version)
                     || (self.batch_count > 0 && self.later_rules.is_none() && !self.is_repeated && is_live_on_device()))
         };

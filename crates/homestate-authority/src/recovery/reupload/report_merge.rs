@@ -11,6 +11,8 @@
 //! - A tombstone from after the fork has left no trace, so any such put is flagged, unless it
 //!   descends from a put that was live in the lost log.
 //!
+//! So do those under the prefix of an erasure that the upload brings.
+//!
 //! Every step is idempotent, so a new leader starts the scan again.
 
 use std::collections::BTreeSet;
@@ -20,6 +22,7 @@ use homestate_core::{
     batch::{Batch, BatchBuilder, Operation, WriteHeader},
     contract::ReuploadWatches,
     encoding::decode_positions,
+    erasure::Erasures,
     item::{Item, LiveVersion},
     restore::{FormerKnowledge, RestoreState, Reuploads, SkippedWrites},
     system::{self, PURGE_HORIZON_KEY, is_system_key},
@@ -61,6 +64,7 @@ pub struct ReportMerge {
     start_position: Position,
     /// In the positions of the lost log. Present if the upload brought a purge that this log lacked.
     lost_purge_horizon: Option<Position>,
+    erasures: Erasures,
     live_positions: RoaringTreemap,
     /// The scan has passed `scanned_position`, and ends at `end_position`.
     scanned_position: Position,
@@ -132,6 +136,7 @@ impl ReportMerge {
             fork,
             start_position,
             lost_purge_horizon: system::decode_item(&uploaded_purge, Position::max)?,
+            erasures: Erasures::load_after(overlay, 0)?,
             live_positions,
             scanned_position: 0,
             end_position,
@@ -196,6 +201,13 @@ impl ReportMerge {
             if position > self.fork && !is_system_key(header.key) {
                 let was_positioned = self.was_checked_by_lost_log(header.version);
                 self.watches.check_write(position, &header, was_positioned);
+            }
+            if is_live
+                && !is_retired
+                && header.operation == Operation::Put
+                && self.misses_erasure(header.key, header.version)
+            {
+                suspect_keys.insert(header.key);
             }
             if self.lost_purge_horizon.is_none() || is_system_key(header.key) {
                 continue;
@@ -285,6 +297,22 @@ impl ReportMerge {
         })
     }
 
+    /// Reports whether the upload has brought an erasure of `key`, and its log has not judged the put `version`.
+    fn misses_erasure(&self, key: &str, version: Version) -> bool {
+        self.erasures.covers(key, self.start_position) && !self.was_checked_by_lost_log(version)
+    }
+
+    /// Reports whether an erasure may have removed the put of `header`, which has `position` or is from the upload.
+    pub(super) fn may_be_erased(&self, header: &WriteHeader<'_>, position: Option<Position>) -> bool {
+        self.erasures.find_last(header.key).is_some_and(|erasure| match position {
+            Some(position) => {
+                position < erasure.position
+                    && (erasure.position <= self.start_position || self.is_seen_on_device(header.version))
+            }
+            None => !self.is_seen_on_device(erasure.version),
+        })
+    }
+
     /// Records and returns whether the write is, or descends from, a put that was live in the lost log.
     fn track_descendant(&mut self, header: &WriteHeader<'_>) -> bool {
         let Version { actor, sequence } = header.version;
@@ -311,7 +339,9 @@ impl ReportMerge {
                 && live.device == DeviceId::CLOUD
         };
         let mut puts = item.versions.iter().filter(|live| live.value.is_some());
-        puts.any(|put| self.may_have_missed_purge(put.version, put.read_position))
-            && !item.versions.iter().any(is_new_marker)
+        puts.any(|put| {
+            (self.lost_purge_horizon.is_some() && self.may_have_missed_purge(put.version, put.read_position))
+                || (!self.is_superseded_on_device(put.version) && self.misses_erasure(&item.key, put.version))
+        }) && !item.versions.iter().any(is_new_marker)
     }
 }

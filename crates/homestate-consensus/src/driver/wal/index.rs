@@ -36,6 +36,8 @@ pub(super) struct Index {
     time_ms: Option<(FileId, u64)>,
     /// The bytes of the live entries in each file. A file with none has no key.
     pub live_bytes: BTreeMap<FileId, u64>,
+    /// The tombstones that have replaced a replica.
+    pub removal_count: u64,
 }
 
 fn release_entry(live_bytes: &mut BTreeMap<FileId, u64>, location: EntryLocation) {
@@ -91,12 +93,21 @@ impl Index {
         while let Some(first) = entries.first_entry().filter(|first| *first.key() <= truncated_index) {
             release_entry(&mut self.live_bytes, first.remove());
         }
+        let was_replica = matches!(state, Some((_, Record::Replica { .. })));
+        self.removal_count += u64::from(was_replica && matches!(record, Record::Tombstone { .. }));
         let record = match record {
             // A relocated copy of this record must keep the entries that were appended after it.
             Record::Replica { shard, record, .. } => Record::Replica { shard, is_reset: false, record },
             other => other,
         };
         *state = Some((file, record));
+    }
+
+    pub fn find_truncated_index(&self, shard: ShardId) -> Option<u64> {
+        match &self.shards.get(&shard)?.state {
+            Some((_, Record::Replica { record, .. })) => Some(record.truncated.index),
+            _ => None,
+        }
     }
 
     pub fn find_entry(&self, shard: ShardId, index: u64) -> Option<EntryLocation> {

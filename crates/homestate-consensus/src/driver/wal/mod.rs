@@ -250,6 +250,26 @@ impl Wal {
         start().map_err(|error| self.reader.convert_error(error))
     }
 
+    /// Deletes the damaged files that an earlier start has set aside.
+    pub fn remove_quarantine(&self) -> Result<()> {
+        replay::remove_quarantine(&self.reader.directory).map_err(|error| self.reader.convert_error(error))
+    }
+
+    /// Reports whether a file from before [`Self::start_erasure`] remains.
+    pub fn has_erased_files(&self) -> bool {
+        self.is_erasing() || self.pool.has_erased_files()
+    }
+
+    /// Returns the last index that the log of `shard` has dropped, or `None` if this node has no replica of it.
+    pub fn find_truncated_index(&self, shard: ShardId) -> Option<u64> {
+        self.reader.index.read().find_truncated_index(shard)
+    }
+
+    /// Counts the removals of replicas whose entries the files may hold. It never decreases.
+    pub fn count_removed_replicas(&self) -> u64 {
+        self.reader.index.read().removal_count
+    }
+
     fn is_erasing(&self) -> bool {
         self.segments.front().is_some_and(|segment| segment.first_number < self.erased_number)
     }

@@ -93,6 +93,10 @@ impl FilePool {
         self.erased_files.extend(self.free_files.drain(..).map(|(id, _)| id));
     }
 
+    pub fn has_erased_files(&self) -> bool {
+        !self.erased_files.is_empty()
+    }
+
     pub fn has_work(&self) -> bool {
         !self.erased_files.is_empty()
             || self.has_surplus()

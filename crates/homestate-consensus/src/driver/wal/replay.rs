@@ -208,3 +208,10 @@ pub(super) fn remove_old_quarantine(directory: &Location) -> io::Result<()> {
         Err(error) => Err(error),
     }
 }
+
+pub(super) fn remove_quarantine(directory: &Location) -> io::Result<()> {
+    match directory.join(QUARANTINE_DIRECTORY).remove_directory() {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
+}

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::WATCH_DURATION_MS;
 use crate::{
     DeviceId, Position, Result, Version,
-    contract::{ActionId, ContestedCause},
+    contract::{ActionId, ContestedCause, ErasedRange},
     item::Item,
     membership::synced_position::get_synced_position,
     request::Context,
@@ -202,6 +202,36 @@ pub(in crate::contract) fn add_watch(
     }
     system::write_value(context.transaction, &build_slot_key(sequence), &watch)?;
     system::write_value(context.transaction, WATCH_COUNT_KEY, &(sequence + 1))
+}
+
+/// Removes the reads of each watch that names a key of `range`. No later write can be compared with them, so a commit that is
+/// still watched becomes contested. Returns `false` if the transaction has no room for all.
+pub(in crate::contract) fn clear_watches(
+    transaction: &mut dyn Transaction,
+    range: &ErasedRange<'_>,
+    now_ms: i64,
+) -> Result<bool> {
+    let synced_position = get_synced_position(transaction, DeviceId::CLOUD)?;
+    for key in [WATCH_COUNT_KEY, QUEUE_KEY] {
+        for item in transaction.list_items(&format!("{key}/"), None, usize::MAX)? {
+            let mut watches = decode_watches(&item, |_| None)?;
+            if !watches.iter().flat_map(|stored| &stored.watch.reads).any(|read| range.has_name(read.get_name())) {
+                continue;
+            }
+            if !transaction.has_capacity() {
+                return Ok(false);
+            }
+            for StoredWatch { watch, .. } in
+                watches.iter().filter(|stored| !stored.watch.has_ended(now_ms, synced_position))
+            {
+                super::contest_action(transaction, &watch.id, ContestedCause::Unverifiable, Default::default())?;
+            }
+            // The scan of the queue would stop at a missing entry.
+            let watch = watches.swap_remove(0).watch;
+            system::write_value(transaction, &item.key, &Watch { reads: Vec::new(), ..watch })?;
+        }
+    }
+    Ok(true)
 }
 
 fn find_common_prefix<'a>(left: &'a str, right: &'a str) -> &'a str {

@@ -4,6 +4,7 @@
 use homestate_core::{
     Cursor, Position,
     contract::{ActionId, ContentHash, Submission, WATCH_DURATION_MS, get_record, is_same_content},
+    erasure::Erasures,
     restore::{self, RESTORE_KEY, get_restore_position},
     view::ItemView,
 };
@@ -13,6 +14,7 @@ use crate::{
     Result, StoreTransaction,
     action::{
         entry::LocalTime,
+        erasure::has_erased_read,
         watch_index::{Watch, WatchKind},
     },
 };
@@ -73,6 +75,11 @@ impl Refusals {
             self.checked_cursor = None;
         }
         Ok(())
+    }
+
+    pub fn remove_erased(&mut self, transaction: &StoreTransaction<'_>, erasures: &Erasures) -> Result<()> {
+        let mut erased = self.refusals.extract_if(.., |refusal| has_erased_read(&refusal.watch.reads, erasures));
+        erased.try_for_each(|refusal| transaction.delete_document(&refusal.build_document_name()))
     }
 
     /// Returns the watch of each refusal that a commit has replaced, at its fork. Drops the refusals that have

@@ -212,6 +212,10 @@ impl RollbackGuard for FileGuard {
     fn load_submissions(&self, holder: HolderId) -> io::Result<Vec<Vec<u8>>> {
         self.access_file(holder, false, |file, _| Ok(submission_log::decode_entries(&submission_log::read_log(file)?)))
     }
+
+    fn retain_submissions(&self, holder: HolderId, is_kept: &dyn Fn(&[u8]) -> bool) -> io::Result<()> {
+        self.access_file(holder, false, |file, _| submission_log::retain_entries(file, is_kept))
+    }
 }
 
 #[cfg(test)]

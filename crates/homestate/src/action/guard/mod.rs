@@ -103,6 +103,11 @@ pub trait RollbackGuard: Debug + Send + Sync {
     fn load_submissions(&self, _holder: HolderId) -> io::Result<Vec<Vec<u8>>> {
         Ok(Vec::new())
     }
+
+    /// Durably removes the entries of [`Self::append_submission`] for which `is_kept` is false. They name erased keys.
+    fn retain_submissions(&self, _holder: HolderId, _is_kept: &dyn Fn(&[u8]) -> bool) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 fn check_sequence(stored: Option<&GuardState>, state: &GuardState) -> io::Result<()> {
@@ -162,6 +167,11 @@ impl RollbackGuard for MemoryGuard {
 
     fn load_submissions(&self, holder: HolderId) -> io::Result<Vec<Vec<u8>>> {
         Ok(self.submission_logs.lock().get(&holder).map_or(Vec::new(), |log| submission_log::decode_entries(log)))
+    }
+
+    fn retain_submissions(&self, holder: HolderId, is_kept: &dyn Fn(&[u8]) -> bool) -> io::Result<()> {
+        self.submission_logs.lock().entry(holder).and_modify(|log| *log = submission_log::filter_log(log, is_kept));
+        Ok(())
     }
 }
 

@@ -50,6 +50,23 @@ pub(super) fn read_log(mut file: &File) -> io::Result<Vec<u8>> {
     file.read_to_end(&mut log).map(|_| log)
 }
 
+pub(super) fn filter_log(log: &[u8], is_kept: &dyn Fn(&[u8]) -> bool) -> Vec<u8> {
+    let mut filtered = Vec::new();
+    decode_entries(log).iter().filter(|entry| is_kept(entry)).for_each(|entry| extend_log(&mut filtered, entry));
+    filtered
+}
+
+pub(super) fn retain_entries(file: &File, is_kept: &dyn Fn(&[u8]) -> bool) -> io::Result<()> {
+    let log = read_log(file)?;
+    let filtered = filter_log(&log, is_kept);
+    if filtered == log {
+        return Ok(());
+    }
+    file.write_all_at(&filtered, START_OFFSET)?;
+    file.set_len(START_OFFSET + filtered.len() as u64)?;
+    file.sync_all()
+}
+
 /// The next write of a slot syncs the file.
 pub(super) fn append_entry(file: &File, entry: &[u8]) -> io::Result<()> {
     if FreeSpace::read_for_file(file)?.byte_count < MIN_FREE_BYTES {

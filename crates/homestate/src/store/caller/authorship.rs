@@ -5,6 +5,7 @@
 use homestate_core::{
     Version,
     contract::{self, Action, ActionId},
+    erasure::Erasures,
     item::PreparedWrite,
     token::Selector,
 };
@@ -15,6 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{Caller, StoreTransaction};
 use crate::Result;
 
+const BUCKET_PREFIX: &str = "authorship/bucket/";
 const BUCKET_COUNT: u64 = 16_384;
 /// Per bucket. Deletes and actions would otherwise outgrow the live items.
 const MAX_EVICTABLE_COUNT: usize = 16;
@@ -39,7 +41,7 @@ struct Entry {
 }
 
 fn build_bucket_name(key: &str) -> String {
-    format!("authorship/bucket/{}", xxh3_64(key.as_bytes()) % BUCKET_COUNT)
+    format!("{BUCKET_PREFIX}{}", xxh3_64(key.as_bytes()) % BUCKET_COUNT)
 }
 
 impl Caller {
@@ -91,6 +93,22 @@ fn store_origin(transaction: &mut StoreTransaction<'_>, name_hash: u64, key: &st
         bucket.extract_if(.., |entry| is_evictable(entry)).next();
     }
     transaction.write_document(&build_bucket_name(key), &bucket)
+}
+
+/// Forgets the keys under `erasures` that have no live version.
+pub(in crate::store) fn clear_origins(transaction: &mut StoreTransaction<'_>, erasures: &Erasures) -> Result<()> {
+    for (name, bucket) in transaction.list_documents::<Vec<Entry>>(BUCKET_PREFIX)? {
+        let (entry_count, mut kept) = (bucket.len(), Vec::new());
+        for entry in bucket {
+            if !erasures.covers(&entry.key, 0) || !transaction.get_item_versions(&entry.key)?.versions.is_empty() {
+                kept.push(entry);
+            }
+        }
+        if kept.len() < entry_count {
+            transaction.write_document(&name, &kept)?;
+        }
+    }
+    Ok(())
 }
 
 /// Checks the oldest puts, and forgets those that another writer has superseded.

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use homestate_core::{
     DeviceId, Position,
     damage::Losses,
+    erasure::Erasures,
     membership::sync_time,
     restore::{get_copy_version, get_restore_id, list_leaf_blockers},
     view::ItemView,
@@ -283,6 +284,13 @@ pub(crate) fn check_complete(transaction: &StoreTransaction<'_>) -> Result<()> {
             Vec::from_iter(devices.iter().map(DeviceId::to_string)).join(", ")
         )),
     })
+}
+
+/// Removes the erased keys from [`read_losses`].
+pub(in crate::store) fn clear_lost_keys(transaction: &StoreTransaction<'_>, erasures: &Erasures) -> Result<()> {
+    let mut losses = read_losses(transaction)?;
+    let keys = losses.writes.iter_mut().filter_map(|write| write.key.take_if(|key| erasures.covers(key, 0)));
+    if keys.count() > 0 { transaction.write_document(LOSSES_DOCUMENT, &losses) } else { Ok(()) }
 }
 
 /// Returns what the last repair could not bring back.

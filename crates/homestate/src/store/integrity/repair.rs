@@ -265,6 +265,7 @@ impl Store {
 
 /// Lets a session that began at `rebuild_count` read items during a repair, or ends it if the store was rebuilt since.
 pub(crate) fn enter_session(transaction: &mut StoreTransaction<'_>, rebuild_count: u64) -> Result<()> {
+    transaction.store.check_not_erased()?;
     transaction.is_in_session = true;
     match transaction.store.get_rebuild_count() == rebuild_count {
         true => Ok(()),

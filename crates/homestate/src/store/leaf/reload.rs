@@ -8,6 +8,7 @@ use homestate_core::{
     knowledge::VersionVector,
     leaf::LeafMode,
     log::{LogSource, Replica},
+    scope::ScopeRecord,
     view::ItemView,
     wire::{CatchUpEnd, LogChunk, StagedCatchUp},
 };
@@ -66,7 +67,12 @@ pub fn stage_chunk(transaction: &StoreTransaction<'_>, chunk: &LogChunk, staged:
 }
 
 /// Replaces the log with the staged chunks, and activates the requested prefixes.
-pub fn finish_reload(transaction: &mut StoreTransaction<'_>, end: &CatchUpEnd, live: &RoaringTreemap) -> Result<()> {
+pub fn finish_reload(
+    transaction: &mut StoreTransaction<'_>,
+    end: &CatchUpEnd,
+    live: &RoaringTreemap,
+    former_scopes: &[ScopeRecord],
+) -> Result<()> {
     let build_error = |cause: &str| core::Error::Protocol(format!("the leaf's catch-up {cause}")).into();
     let mut state = LeafState::load(transaction)?.expect("only a leaf reloads");
     let Some(progress) = read_progress(transaction)? else { return Err(build_error("has no chunks")) };
@@ -84,7 +90,7 @@ pub fn finish_reload(transaction: &mut StoreTransaction<'_>, end: &CatchUpEnd, l
         transaction.stage_chunk(&chunk, StagedCatchUp { through: chunk.through, ..progress.staged })?;
     }
     discard_chunks(transaction)?;
-    reveal_catch_up(transaction, end, live, false)?;
+    reveal_catch_up(transaction, end, live, false, former_scopes)?;
     match former_writes {
         Some(writes) => writes.save_missing(transaction)?,
         None if !transaction.contains_cursor(former_head)? => return Err(build_error("does not contain its cursor")),

@@ -1,0 +1,106 @@
+//! Removes members, and decides which removed devices erase their stores.
+
+use homestate_core::{
+    DeviceId, Error, Principal, Result, Role, enrollment,
+    erasure::Response,
+    membership,
+    scope::{self, ScopeRecord, StoredScopeKey},
+    system::{self, SystemKey},
+    view::ItemView,
+    wire::{CloseReason, Message},
+};
+
+use super::{
+    recovery::discard_uploads,
+    round::Evaluator,
+    session::{Phase, Session},
+};
+
+fn build_final_removal_key(device: DeviceId) -> String {
+    format!("{}{device}", SystemKey::FinalRemoval.get_prefix())
+}
+
+impl Evaluator<'_> {
+    /// Removes the devices and the invites of `member`, and takes it out of every audience.
+    pub(super) fn remove_member(&mut self, principal: &Principal, id: u64, member: &str) -> Result<Response> {
+        let request_key = format!("{}{id:016x}", SystemKey::MemberRemoval.get_prefix());
+        if principal.role != Role::Owner {
+            return Err(Error::PermissionDenied("only an owner may remove a member".to_owned()));
+        }
+        if self.overlay.get_item(&request_key)?.is_absent() {
+            let devices = self.run_step(principal, |context| {
+                let devices = enrollment::remove_member(context, member)?;
+                system::write_value(context.transaction, &request_key, &true).map(|()| devices)
+            })?;
+            self.shrink_audiences(member)?;
+            self.record_removals(&devices)?;
+        }
+        Ok(if self.household.erasure.has_jobs { Response::Running } else { Response::Erased })
+    }
+
+    /// A later member with the same name is in none of them.
+    fn shrink_audiences(&mut self, member: &str) -> Result<()> {
+        let overlay = &mut self.overlay;
+        for ScopeRecord { id, members, .. } in scope::list_scopes(overlay)? {
+            let remaining = Vec::from_iter(members.iter().filter(|other| *other != member).cloned());
+            if remaining == members {
+                continue;
+            } else if remaining.is_empty() {
+                self.household.erasure.start_scope_deletion(overlay, id)?;
+                continue;
+            }
+            // A listed record may have another name than the stored one.
+            let Some(stored) = scope::get_scope(overlay, id)? else { continue };
+            let record = ScopeRecord { members: remaining, ..stored };
+            overlay.run_transaction(DeviceId::CLOUD, |overlay| {
+                system::write_value(overlay, &ScopeRecord::build_key(id), &record)
+            })?;
+            if let Some(stored_key) = StoredScopeKey::load(overlay, id)? {
+                let value = system::encode_value(&StoredScopeKey { record, ..stored_key })?;
+                overlay.replace_authority_only_item(&StoredScopeKey::build_key(id), Some(value))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Call it after each membership request, with the `devices` that it has removed.
+    pub(super) fn record_removals(&mut self, devices: &[DeviceId]) -> Result<()> {
+        // The state is that before the request, whose removal may have ended the hold.
+        if !self.household.recovery.state.is_held() {
+            for key in devices.iter().map(|device| build_final_removal_key(*device)) {
+                if self.overlay.get_item(&key)?.is_absent() {
+                    self.overlay.replace_authority_only_item(&key, Some(system::encode_value(&true)?))?;
+                }
+            }
+        }
+        let removed_devices = membership::list_removed_devices(&mut self.overlay)?;
+        discard_uploads(&mut self.overlay, &removed_devices)?;
+        self.household.marker_rules.removed_devices = removed_devices;
+        self.household.recovery.reload_state(&mut self.overlay)
+    }
+
+    /// Closes the session of a removed device. It is told to erase its store only if every restore brings back the removal
+    /// and the store's whole log, of which it may otherwise hold the only copy.
+    pub(super) fn close_removed_session(&mut self, session: &mut Session) -> Result<()> {
+        let device = session.principal.device;
+        if session.phase == Phase::Closed || !self.household.marker_rules.removed_devices.contains(&device) {
+            return Ok(());
+        }
+        let removal = self.overlay.get_item(&build_final_removal_key(device))?.versions.pop();
+        let (archived_position, restore) = (self.archive_progress.get_position(), &self.household.recovery.state);
+        let is_final = match (removal.and_then(|live| live.position), session.opening) {
+            (Some(position), Some((cursor, restore_id))) => {
+                position.max(cursor.position) <= archived_position
+                    && !restore.is_held()
+                    && restore_id <= restore.id
+                    && self.overlay.contains_cursor(cursor)?
+            }
+            _ => false,
+        };
+        if is_final {
+            session.push_last_reply(Message::EraseStore);
+        }
+        session.close(CloseReason::DeviceRemoved);
+        Ok(())
+    }
+}

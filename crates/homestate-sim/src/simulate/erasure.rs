@@ -1,0 +1,297 @@
+//! Erasures, deletions of scopes, and the erasure of a removed device's store.
+//!
+//! Each erasable key is written once. In the history its name starts with that of its scope and a `:`.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use anyhow::{Result, bail, ensure};
+use homestate::{
+    DeviceId, Options, Store, Version,
+    action::{Action, ActionWrite, Executor, MemoryGuard},
+};
+use homestate_check::history::Operation;
+use homestate_core::{
+    Error,
+    erasure::{self, Response},
+    request::{self, Request},
+    scope::{self, ScopeRecord},
+    view::ItemView,
+};
+use rand::{Rng as _, seq::IndexedRandom};
+
+use super::{
+    choose,
+    cloud::Cloud,
+    device::SimulatedDevice,
+    household::Household,
+    kinds::Kind,
+    leaves::check_leaf_cursor,
+    network::StepContext,
+    policies::PROTECTED_PREFIX,
+    requests::{MEMBER, Purpose},
+    scopes::{contains, dump_store},
+};
+
+/// Some are prefixes of others, within a segment too.
+const DIRECTORIES: [&str; 4] = ["a/", "a/b/", "ab/", "c/"];
+const SCOPE_PREFIX: &str = "erasable-";
+const MAX_SCOPE_COUNT: usize = 4;
+/// With these, a saved put may be lost.
+const LOSSY_KINDS: [Kind; 5] =
+    [Kind::DeviceRestore, Kind::DeviceDamage, Kind::Override, Kind::Deletion, Kind::ArchiveGap];
+
+struct Put {
+    name: String,
+    device: DeviceId,
+    version: Version,
+    saved_ns: u64,
+    /// When its device first had a connection.
+    sent_ns: Option<u64>,
+    confirmed_ns: Option<u64>,
+}
+
+struct Erasure {
+    request: erasure::Request,
+    sender: Option<usize>,
+    name_prefix: String,
+    start_ns: u64,
+    end_ns: Option<u64>,
+}
+
+#[derive(Default)]
+pub struct Erasures {
+    puts: Vec<Put>,
+    erasures: Vec<Erasure>,
+    scopes: Vec<ScopeRecord>,
+}
+
+impl Erasures {
+    pub fn has_request(&self) -> bool {
+        !self.erasures.is_empty()
+    }
+}
+
+fn build_name(scope: Option<&str>, key: &str) -> String {
+    format!("{}:{key}", scope.unwrap_or_default())
+}
+
+fn build_key(suffix: &str) -> String {
+    format!("{PROTECTED_PREFIX}erasable/{suffix}")
+}
+
+/// Checks the conditions of a `Message::EraseStore`, and its effect on a copy. The device ignores it, as an earlier release does.
+pub fn check_store_erasure(device: &SimulatedDevice, context: &mut StepContext<'_>) -> Result<()> {
+    if device.store.is_repairing() || device.damage_ns.is_some() {
+        return Ok(());
+    }
+    if let Some(archive) = &mut context.archive {
+        check_leaf_cursor(&device.store, context.household, archive)?;
+    }
+    let count_pending = |store: &Store| {
+        store.read(|view| Ok(view.get_connection().query_row("SELECT count(*) FROM pending", [], |row| row.get(0))?))
+    };
+    let copy =
+        device.store.copy_to_memory(&Options { guard: Arc::new(MemoryGuard::default()), ..Options::default() })?;
+    let (pending_count, unsynced_keys): (u64, _) =
+        (count_pending(&copy)?, copy.read(|view| view.list_unsynced_keys("", usize::MAX))?.0);
+    copy.erase_received_data()?;
+    ensure!(count_pending(&copy)? == pending_count, "an erased store has lost a pending write");
+    let items = copy.read(|view| Ok(view.list_items("", None, usize::MAX)?))?;
+    ensure!(items.iter().flat_map(|item| &item.versions).all(|live| live.position.is_none()), "it has kept {items:?}");
+    for key in unsynced_keys {
+        ensure!(!copy.read(|view| Ok(view.get_item(&key)?))?.versions.is_empty(), "an erased store has lost {key:?}");
+    }
+    context.history.count_event("erasure.store");
+    Ok(())
+}
+
+impl Household {
+    /// Lets any device create a scope, write, submit an action, or erase.
+    pub fn run_erasure_client(&mut self, cloud: &mut Cloud) -> Result<()> {
+        let index = self.random.random_range(0..self.devices.len());
+        if self.devices[index].store.is_repairing() || self.random.random_bool(0.6) {
+            return Ok(());
+        }
+        if self.history.erasures.scopes.len() < MAX_SCOPE_COUNT && self.random.random_bool(0.05) {
+            let members = Vec::from_iter(self.random.random::<bool>().then(|| MEMBER.to_owned()));
+            let name = format!("{SCOPE_PREFIX}{}", self.history.erasures.scopes.len());
+            self.history.erasures.scopes.push(ScopeRecord::new(self.random.random(), &name, &members)?);
+            self.request_erasable_scope(cloud, self.history.erasures.scopes.len() - 1);
+        }
+        let record = self.history.erasures.scopes.choose(&mut self.random).filter(|_| self.random.random()).cloned();
+        let (name, device) = (record.as_ref().map(|record| record.name.as_str()), &mut self.devices[index]);
+        let Ok(scoped) = device.store.open_scope(name) else { return Ok(()) };
+        let directory = build_key(choose(&mut self.random, &DIRECTORIES));
+        let Ok(listing) = scoped.list(&directory) else { return Ok(()) };
+        let (id, start_ns) = (self.workload.generate_id(), self.history.read_clock_ns());
+        device.revision += 1;
+        match self.random.random_range(0..100) {
+            0..7 => {
+                let is_partial = !scoped.get_scope().is_private() && self.random.random_bool(0.3);
+                let prefix = if is_partial { directory.trim_end_matches('/') } else { &directory };
+                let (request, name_prefix) = match record.as_ref().filter(|_| self.random.random_bool(0.4)) {
+                    Some(record) => (erasure::Request::DeleteScope(record.id), build_name(name, "")),
+                    None => {
+                        let stored_prefix = scoped.get_scope().encode_prefix(prefix)?;
+                        (erasure::Request::Erase { id, prefix: stored_prefix }, build_name(name, prefix))
+                    }
+                };
+                let sender = (name.is_some() || self.random.random()).then_some(index);
+                self.history.erasures.erasures.push(Erasure { request, sender, name_prefix, start_ns, end_ns: None });
+                self.request_erasure(cloud, self.history.erasures.erasures.len() - 1);
+            }
+            7..25 if name.is_some() && device.has_synchronized => {
+                let write = ActionWrite { key: format!("{directory}action"), value: Some("action".into()) };
+                device.store.submit_action(Action {
+                    executor: Executor::Device,
+                    scope: name.map(str::to_owned),
+                    reads: vec![listing.token],
+                    writes: vec![write],
+                    accept_conflicts: true,
+                    ..Action::new(format!("erasable-{id}"), choose(&mut self.random, &["timer", "book"]))
+                })?;
+            }
+            _ => {
+                let key = format!("{directory}{id}-");
+                let name = build_name(name, &key);
+                let version = scoped.put(&key, name.repeat(choose(&mut self.random, &[1, 50])))?;
+                self.history.log(format_args!("device {} puts {name:?} as {version}", device.history_index));
+                let (device, saved_ns) = (device.get_id(), start_ns);
+                self.history.erasures.puts.push(Put {
+                    name,
+                    device,
+                    version,
+                    saved_ns,
+                    sent_ns: None,
+                    confirmed_ns: None,
+                });
+            }
+        }
+        Ok(())
+    }
+
+    fn request_erasable_scope(&mut self, cloud: &mut Cloud, index: usize) {
+        let request = Request::Scope(scope::Request::Create(self.history.erasures.scopes[index].clone()));
+        self.send_request(cloud, Purpose::ErasableScope(index), None, request)
+    }
+
+    fn request_erasure(&mut self, cloud: &mut Cloud, index: usize) {
+        let Erasure { request, sender, name_prefix, .. } = &self.history.erasures.erasures[index];
+        self.history.log(format_args!("erasure {index} is {request:?} of {name_prefix:?}"));
+        let (request, sender) = (Request::Erasure(request.clone()), *sender);
+        self.send_request(cloud, Purpose::Erasure(index), sender, request)
+    }
+
+    pub(super) fn handle_erasable_scope(
+        &mut self,
+        cloud: &mut Cloud,
+        index: usize,
+        result: homestate_core::Result<request::Response>,
+    ) {
+        if let Ok(request::Response::Scope(scope::Response::KeyStored)) = result {
+            self.request_erasable_scope(cloud, index);
+        }
+    }
+
+    pub(super) fn handle_erasure_result(
+        &mut self,
+        cloud: &mut Cloud,
+        index: usize,
+        result: homestate_core::Result<request::Response>,
+    ) -> Result<()> {
+        let is_in_scope = !self.history.erasures.erasures[index].name_prefix.starts_with(':');
+        match result {
+            Ok(request::Response::Erasure(Response::Running)) => self.request_erasure(cloud, index),
+            Ok(request::Response::Erasure(Response::Erased)) => {
+                let time_ns = self.history.read_clock_ns();
+                let erasure = &mut self.history.erasures.erasures[index];
+                erasure.end_ns = Some(time_ns);
+                let is_deletion = matches!(erasure.request, erasure::Request::DeleteScope(_));
+                self.history.count_event(if is_deletion { "erasure.scope" } else { "erasure.prefix" });
+            }
+            // A restore holds the household, or the scope is deleted or lost.
+            Err(Error::PermissionDenied(_) | Error::NotFound(_)) if cloud.was_restored() || is_in_scope => {
+                self.history.count_event("erasure.refused")
+            }
+            other => bail!("erasure {index} returned {other:?}"),
+        }
+        Ok(())
+    }
+
+    /// Call it before each step of the connections.
+    pub(super) fn record_put_progress(&mut self, cloud: &mut Cloud) {
+        if self.history.erasures.puts.is_empty() {
+            return;
+        }
+        let (time_ns, log) = (self.history.read_clock_ns(), cloud.cluster.reference.get_log(self.id));
+        for put in self.history.erasures.puts.iter_mut().filter(|put| put.confirmed_ns.is_none()) {
+            let mut stores = self.devices.iter().enumerate().filter(|(_, device)| device.get_id() == put.device);
+            if stores.any(|(index, _)| self.connections.iter().any(|connection| connection.involves_device(index))) {
+                put.sent_ns.get_or_insert(time_ns);
+            }
+            if log.get_highest_sequence(put.version.actor).is_ok_and(|sequence| sequence >= put.version.sequence) {
+                put.confirmed_ns = Some(time_ns);
+            }
+        }
+    }
+
+    /// Records the history of the erasable keys, and searches each store for the values that it must not have.
+    pub(super) fn check_erasures(&mut self, cloud: &Cloud) -> Result<()> {
+        let Erasures { puts, erasures, .. } = std::mem::take(&mut self.history.erasures);
+        let is_lossy = LOSSY_KINDS.iter().any(|kind| self.kinds.contains(*kind));
+        for Erasure { request, name_prefix: prefix, start_ns, end_ns, .. } in erasures {
+            let deletes_scope = matches!(request, erasure::Request::DeleteScope(_));
+            // An old cluster may evaluate a copy of the request at any time.
+            let last_ns = end_ns.filter(|_| !cloud.was_restored() || !self.kinds.contains(Kind::OldCluster));
+            let is_confirmed = end_ns.is_some() && !self.kinds.contains(Kind::ArchiveGap);
+            let operation = Operation::Erase { prefix, is_confirmed, deletes_scope };
+            self.history.record_between([start_ns, last_ns.unwrap_or(u64::MAX)], operation);
+        }
+        for Put { name, device, saved_ns, sent_ns, confirmed_ns, .. } in &puts {
+            let is_required = !is_lossy && !self.history.outcomes.removed_devices.contains(device)
+                || confirmed_ns.is_some()
+                    && name.starts_with(':')
+                    && !cloud.was_restored()
+                    && !self.kinds.contains(Kind::DeviceDamage);
+            let operation = Operation::ErasablePut { key: name.clone(), saved_ns: *saved_ns, is_required };
+            self.history.record_between([sent_ns.unwrap_or(*saved_ns), confirmed_ns.unwrap_or(u64::MAX)], operation);
+        }
+        let is_full_replica = |store: &Store| !store.is_leaf() && store.get_principal().member == MEMBER;
+        let states = self.devices.iter().map(|device| read_final_state(&device.store)).collect::<Result<Vec<_>>>()?;
+        let Some(full_index) = self.devices.iter().position(|device| is_full_replica(&device.store)) else {
+            return Ok(());
+        };
+        let full_items = &states[full_index].0;
+        for (device, (items, kept_keys)) in self.devices.iter().zip(&states) {
+            let (bytes, index) = (dump_store(&device.store)?, device.history_index);
+            for Put { name, .. } in puts.iter().filter(|put| !kept_keys.contains(&put.name)) {
+                let is_found = contains(&bytes, name);
+                ensure!(!is_found || full_items.contains_key(name), "device {index} still has the value of {name:?}");
+                ensure!(is_found || !name.starts_with(':') || !items.contains_key(name), "the search misses {name:?}");
+            }
+            let items = Vec::from_iter(if is_full_replica(&device.store) { items } else { full_items }.clone());
+            (0..kept_keys.len()).for_each(|_| self.history.count_event("erasure.kept_write"));
+            self.history.record(Operation::ErasableFinalState { device: index, items, kept_keys: kept_keys.clone() });
+        }
+        Ok(())
+    }
+}
+
+/// Returns whether each erasable item of `store` is in conflict, and the names of its kept writes.
+fn read_final_state(store: &Store) -> Result<(BTreeMap<String, bool>, Vec<String>)> {
+    let (mut items, mut kept_keys) = (BTreeMap::new(), Vec::new());
+    let scopes = store.list_own_scopes()?.into_iter().filter(|name| name.starts_with(SCOPE_PREFIX) && !store.is_leaf());
+    for scope in scopes.map(Some).chain([None]) {
+        for read in store.open_scope(scope.as_deref())?.list(&build_key(""))?.items {
+            items.insert(build_name(scope.as_deref(), &read.item.key), read.item.is_conflict());
+        }
+    }
+    for kept in store.list_kept_writes()? {
+        let mut lines = Vec::new();
+        store.export_kept_writes(&kept.scope, &mut lines)?;
+        for line in serde_json::Deserializer::from_slice(&lines).into_iter::<serde_json::Value>() {
+            kept_keys.push(build_name(Some(&kept.scope), line?["key"].as_str().unwrap_or_default()));
+        }
+    }
+    Ok((items, kept_keys))
+}

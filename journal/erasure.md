@@ -1,0 +1,27 @@
+# Erasure
+
+**No tombstones.** A tombstone would keep the key. The authority retires the versions and raises a *horizon*; a replica behind
+it gets a staged catch-up of the live writes, as one behind a compaction does. So devices, peers and leaves needed no new message,
+and a household without a horizon pays one lookup per download.
+
+**A record stands for the tombstones.** It has the prefix's length and salted hash. It makes older tokens stale, flags the
+puts that had not seen it, and lets an export of an earlier time omit the keys. A restore needs no replay by prefix, which could
+erase later puts: the reports show exactly which versions were retired.
+
+**The response waits for the archive,** and an erasure is refused during a restore hold. The model in which either rule is absent
+brings erased values back.
+
+**A job blocks the household.** Its rounds evaluate no message and send no log, so a large erasure is atomic for devices, and
+a new leader continues it from the log. A request has an id, so a late copy erases nothing.
+
+**A concurrent put survives.** The alternative loses a write that its author saved without knowing of the erasure. In a deleted
+scope it has nowhere to stay, so the cloud retires it and notes its sequence, and its device keeps a decoded copy.
+
+**The device runs `VACUUM`.** `secure_delete` zeroes a deleted row, but not the copies that rebalancing leaves in unused parts
+of other pages. The index is repacked too, because a block's bound may be a removed key.
+
+**A model may not erase by default.** `forget` needs a recall of the key and can be undone from the archive. An erasure has
+neither property, so the tool exists only with `--allow-erase`, and none deletes a scope or a member.
+
+**The simulator's removed devices ignore `EraseStore`,** so that they keep relaying as an earlier release does. It checks the
+message's conditions against the archive, and its effect on a copy of the store.

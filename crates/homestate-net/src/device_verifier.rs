@@ -3,7 +3,12 @@
 //! The issuer's key can be replaced while devices are offline, so a signature is not the only proof of identity:
 //! the household's device list holds the hash of each device's public key, which a renewal never changes.
 
-use std::{fmt, sync::Arc, time::Duration};
+use std::{
+    collections::HashSet,
+    fmt,
+    sync::{Arc, Mutex, PoisonError},
+    time::Duration,
+};
 
 use homestate_core::{HouseholdId, membership::DeviceRecord};
 use rustls::{
@@ -22,11 +27,14 @@ use rustls::{
 use crate::{
     Error, Identity, Result, TrustRoot,
     identity::{CertificateFields, parse_certificate},
+    invite::compute_sha256,
     tls::PROVIDER,
 };
 
 /// 1980-01-01, which is within the validity of every certificate that the authority issues.
 pub(crate) const FIXED_TIME_S: i64 = 315_532_800;
+/// About twice the devices of a node that leads 20,000 households, in 9 MB.
+const MAX_VERIFIED_HASH_COUNT: usize = 200_000;
 
 /// Returns the Unix time in seconds by which certificates expire, or `None` if it is unknown.
 pub type ExpiryClock = Arc<dyn Fn() -> Option<i64> + Send + Sync>;
@@ -45,6 +53,9 @@ pub(crate) struct DeviceVerifier {
     client_verifier: Arc<dyn ClientCertVerifier>,
     server_verifier: Arc<WebPkiServerVerifier>,
     rule: Rule,
+    /// The SHA-256 of certificates that have the issuer's signature. Checking one is a quarter of a full handshake, and
+    /// a device that restarts has no session ticket. Another issuer has another verifier.
+    verified_hashes: Mutex<HashSet<[u8; 32]>>,
 }
 
 impl DeviceVerifier {
@@ -57,12 +68,24 @@ impl DeviceVerifier {
             client_verifier: client_builder.build().map_err(convert_error)?,
             server_verifier: server_builder.build().map_err(convert_error)?,
             rule,
+            verified_hashes: Mutex::default(),
         }))
     }
 
     /// Checks the issuer's signature, and ignores the expiry.
     pub fn verify_issuer(&self, certificate: &CertificateDer<'_>) -> Result<ClientCertVerified, rustls::Error> {
-        self.client_verifier.verify_client_cert(certificate, &[], get_fixed_time())
+        let hash = compute_sha256(certificate);
+        let lock_hashes = || self.verified_hashes.lock().unwrap_or_else(PoisonError::into_inner);
+        if lock_hashes().contains(&hash) {
+            return Ok(ClientCertVerified::assertion());
+        }
+        let verified = self.client_verifier.verify_client_cert(certificate, &[], get_fixed_time())?;
+        let mut hashes = lock_hashes();
+        if hashes.len() >= MAX_VERIFIED_HASH_COUNT {
+            hashes.clear();
+        }
+        hashes.insert(hash);
+        Ok(verified)
     }
 
     fn is_listed_peer(&self, certificate: &[u8]) -> bool {

@@ -1,6 +1,12 @@
 //! Who may connect to whom, over in-memory streams.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicI64, Ordering::Relaxed},
+    },
+    time::{SystemTime, UNIX_EPOCH},
+};
 
 use homestate_core::{DeviceId, HouseholdId, Principal, Role};
 use homestate_net::{enrollment::derive_device_id, *};
@@ -63,6 +69,22 @@ async fn device_and_node_authenticate_each_other() {
     assert_eq!(client.unwrap(), Identity::Node(1));
     assert_eq!(server.unwrap(), Some(Identity::Device(build_identity(1))));
     assert!(device.certificate.len() < 600 && cluster.node.certificate.len() < 600);
+}
+
+#[tokio::test]
+async fn a_verified_certificate_still_expires_and_vouches_for_no_other() {
+    let (cluster, now_s) = (Cluster::new(), Arc::new(AtomicI64::new(get_now_s())));
+    let clock_s = now_s.clone();
+    let acceptor = Acceptor::for_node_with_clock(&cluster.node, Arc::new(move || Some(clock_s.load(Relaxed)))).unwrap();
+    let is_accepted =
+        async |device| run_handshake(Connector::for_node(device, Protocol::Sync), &acceptor).await.1.is_ok();
+    let device = cluster.issue_device(1, 0);
+    let foreign = Credentials { trust_root: device.trust_root.clone(), ..Cluster::new().issue_device(1, 0) };
+    for _ in 0..2 {
+        assert_eq!([is_accepted(&device).await, is_accepted(&foreign).await], [true, false]);
+    }
+    now_s.fetch_add(100 * YEAR_S, Relaxed);
+    assert!(!is_accepted(&device).await);
 }
 
 #[tokio::test]

@@ -60,9 +60,12 @@ impl Session {
             && self.archive_wait.activation != Some(Activation::Archived)
     }
 
-    /// Defers a leaf's replies of the round that ended at `head` until that is archived.
+    /// Defers a leaf's replies of the round that ended at `head` until that is archived. A full replica gets them at once.
     pub fn defer_leaf_replies(&mut self, head: Position, progress: ArchiveProgress) {
         if !self.archive_wait.is_leaf {
+            if self.unconfirmed_replies.iter().any(|reply| matches!(reply, Message::Pong { .. })) {
+                self.download.iter_mut().for_each(|download| download.record_ping(head));
+            }
             return;
         }
         // A probe states nothing about the log, and measures the link.
@@ -156,6 +159,19 @@ impl Authority {
         let sessions = self.sessions.values().filter_map(|session| session.get_awaited_position(self.archive_progress));
         let downloads = self.sessions.values().filter_map(|session| session.get_download_wait());
         sessions.chain(downloads).chain(self.get_pending_grant_position()).min()
+    }
+
+    /// Returns `false` if only full replicas wait, to learn how much of their log they may pass to a leaf. That happens
+    /// after every write of a household with a leaf, and is not worth a flush of its own.
+    pub fn is_archive_wait_urgent(&self) -> bool {
+        let is_urgent = |session: &Session| {
+            session.get_awaited_position(self.archive_progress).is_some()
+                || session
+                    .download
+                    .as_ref()
+                    .is_some_and(|download| download.is_archive_wait_urgent(self.archive_progress))
+        };
+        self.get_pending_grant_position().is_some() || self.sessions.values().map(Box::as_ref).any(is_urgent)
     }
 
     fn get_pending_grant_position(&self) -> Option<Position> {

@@ -72,7 +72,11 @@ pub(super) struct Download {
 #[derive(Debug)]
 enum ArchiveRole {
     /// In a household with a leaf, the store is told how much of its log is archived, so that it can serve the leaf.
-    Full { reported_position: Position },
+    Full {
+        reported_position: Position,
+        /// The head at the device's last ping. A `sync` ends with one, and then waits until that much is archived.
+        pinged_position: Position,
+    },
     /// The next message waits until the archive has the position on which it depends.
     Leaf { deferred: Option<Box<(Position, Message)>> },
 }
@@ -90,7 +94,7 @@ impl Download {
             close_reason: None,
             archive_role: match hello.leaf {
                 Some(_) => ArchiveRole::Leaf { deferred: None },
-                None => ArchiveRole::Full { reported_position: 0 },
+                None => ArchiveRole::Full { reported_position: 0, pinged_position: 0 },
             },
             awaited_position: None,
         }
@@ -102,8 +106,25 @@ impl Download {
 
     /// Returns the message that tells a full replica that `position` is archived.
     pub fn report_archived(&mut self, log: &mut dyn HouseholdLog, position: Position) -> Result<Message> {
-        self.archive_role = ArchiveRole::Full { reported_position: position };
+        if let ArchiveRole::Full { reported_position, .. } = &mut self.archive_role {
+            *reported_position = position;
+        }
         Ok(Message::Archived(log.get_epochs()?.get_cursor(position)))
+    }
+
+    pub fn record_ping(&mut self, head: Position) {
+        if let ArchiveRole::Full { pinged_position, .. } = &mut self.archive_role {
+            *pinged_position = head;
+        }
+    }
+
+    /// Reports whether the device waits for the message behind [`Self::awaited_position`].
+    pub fn is_archive_wait_urgent(&self, progress: ArchiveProgress) -> bool {
+        self.awaited_position.is_some()
+            && match self.archive_role {
+                ArchiveRole::Full { pinged_position, .. } => pinged_position > progress.get_position(),
+                ArchiveRole::Leaf { .. } => true,
+            }
     }
 
     pub fn poll_message(
@@ -148,7 +169,7 @@ impl Download {
         };
         let is_complete = message.is_none() && self.fragment_sender.as_ref().is_none_or(|sender| sender.is_idle());
         let is_complete = is_complete && !matches!(self.archive_role, ArchiveRole::Leaf { deferred: Some(_) });
-        if let ArchiveRole::Full { reported_position } = self.archive_role
+        if let ArchiveRole::Full { reported_position, .. } = self.archive_role
             && is_complete
             && has_leaf
         {

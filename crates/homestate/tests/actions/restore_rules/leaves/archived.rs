@@ -15,8 +15,23 @@ fn the_cloud_sends_a_leaf_no_unarchived_write() {
     world.connect(WATCH);
     assert!(read_values(&world, WATCH, "rule/a").is_empty());
     assert_eq!(world.authority.get_awaited_archive_position(), Some(world.get_head()));
+    assert!(world.authority.is_archive_wait_urgent());
     world.advance_archive();
     assert_eq!(read_values(&world, WATCH, "rule/a"), ["phone"]);
+}
+
+#[test]
+fn a_push_to_a_full_replica_hurries_the_archive_only_for_a_sync() {
+    let mut world = create_archived_world();
+    world.connect(PHONE);
+    world.advance_archive();
+    world.put_from_cloud("note/a", "service");
+    world.deliver_messages();
+    assert_eq!(world.authority.get_awaited_archive_position(), Some(world.get_head()));
+    assert!(!world.authority.is_archive_wait_urgent());
+    world.devices[PHONE].link.as_mut().unwrap().exchange.request_sync();
+    world.deliver_messages();
+    assert!(world.authority.is_archive_wait_urgent());
 }
 
 #[test]

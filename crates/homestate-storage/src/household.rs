@@ -6,7 +6,7 @@ use std::{
 };
 
 use homestate_core::{Cursor, HouseholdId, knowledge::Epoch, record::Append};
-use homestate_fs::{AlignedBuffer, File, Location, OpenMode, PAGE_BYTES};
+use homestate_fs::{AlignedBuffer, File, Location, MIN_DIRECT_BYTES, OpenMode, PAGE_BYTES};
 use parking_lot::Mutex;
 
 use crate::{
@@ -223,8 +223,12 @@ impl Household {
         };
         let first_offset = tail.file.length;
         for (index, frame) in write.frames.iter().enumerate() {
-            buffer.append(|output| frame.encode_for_tail(output));
-            if buffer.len() >= MAX_WRITE_BYTES || index + 1 == write.frames.len() {
+            let is_last = index + 1 == write.frames.len();
+            // A direct write takes only whole pages, and the rest would cost two more writes: here and in the next append.
+            let is_padded = is_last && buffer.len() + frame.get_memory_bytes() >= MIN_DIRECT_BYTES;
+            let offset = tail.file.length - tail.file.length % PAGE_BYTES as u64 + buffer.len() as u64;
+            buffer.append(|output| frame.encode_for_tail(output, is_padded.then_some(offset)));
+            if buffer.len() >= MAX_WRITE_BYTES || is_last {
                 let bytes = &buffer[tail.file.length as usize % PAGE_BYTES..];
                 file.write_uncached(bytes, tail.file.length).with_path(&path)?;
                 tail.file.length += bytes.len() as u64;

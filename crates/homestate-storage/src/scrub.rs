@@ -25,6 +25,8 @@ use crate::{
 
 /// The scrub pauses after about this many bytes. Verifying a household of any size costs about as much.
 const STEP_BYTES: usize = 1 << 20;
+/// The blocks of an index that start within this many bytes share one read.
+const INDEX_READ_BYTES: u64 = 256 << 10;
 /// A step counts as at least this much for each of the node's households, up to `STEP_BYTES`, so a pass over few stays short.
 const MIN_COST_BYTES_PER_HOUSEHOLD: usize = 2 << 10;
 /// After this much of a pass, the rate falls to what ends the pass in `TARGET_PASS_DURATION`, but by no more than
@@ -184,9 +186,16 @@ fn verify_in_steps(mut files: FileSet, log: &LogState, mut pace: impl FnMut(u64)
         for root in run.tables.iter().flatten() {
             blocks.extend(files.read_table_index(run.file.id, *root)?.iter_blocks());
         }
-        for block in blocks.into_iter().chain([run.actor_dictionary, run.summary]).chain(run.purgeable_tombstones) {
-            let bytes = files.read_bytes(run.file.id, block.offset, block.length as usize)?;
-            files.verify_block(run.file.id, block, &bytes)?;
+        blocks.extend([run.actor_dictionary, run.summary].into_iter().chain(run.purgeable_tombstones));
+        blocks.sort_unstable_by_key(|block| block.offset);
+        for blocks in blocks.chunk_by(|left, right| left.offset / INDEX_READ_BYTES == right.offset / INDEX_READ_BYTES) {
+            let start = blocks[0].offset;
+            let end = blocks.iter().fold(start, |end, block| end.max(block.offset + u64::from(block.length)));
+            let bytes = files.read_bytes(run.file.id, start, (end - start) as usize)?;
+            for block in blocks {
+                let block_bytes = &bytes[(block.offset - start) as usize..][..block.length as usize];
+                files.verify_block(run.file.id, *block, block_bytes)?;
+            }
             if !end_step(&mut files, STEP_BYTES) {
                 return Ok(());
             }

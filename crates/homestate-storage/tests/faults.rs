@@ -451,3 +451,24 @@ fn declared_damage_is_copied_with_the_shard_and_is_repaired_later() {
         assert_eq!(target.list_damaged_households(), []);
     }
 }
+
+#[test]
+fn large_appends_end_at_a_page_and_are_read_back() {
+    let directory = tempfile::tempdir().unwrap();
+    let (storage, mut expected) =
+        (Storage::open(directory.path(), build_manual_options()).unwrap(), MemoryLog::default());
+    let cases: [(&[usize], bool); 4] =
+        [(&[10], false), (&[100_000], true), (&[700_000, 600_000, 90_000, 10], true), (&[10], false)];
+    for (index, (value_lengths, is_padded)) in (1..).zip(cases) {
+        let build_batch = |length: &usize| vec![Write::put(format!("a/{length}"), generate_bytes(index, *length))];
+        let append = build_append(&mut expected, 1, &Vec::from_iter(value_lengths.iter().map(build_batch)));
+        expected.apply(&append).unwrap();
+        assert!(storage.apply(SHARD, index, HOUSEHOLD, append).unwrap());
+        storage.checkpoint().unwrap();
+        assert_eq!(get_household_file_bytes(directory.path()).is_multiple_of(4096), is_padded, "{value_lengths:?}");
+    }
+    storage.scrub_files();
+    assert_eq!(storage.list_damaged_households(), []);
+    let household = storage.get_household(HOUSEHOLD).unwrap();
+    assert_logs_match(&mut household.lock().unwrap(), &mut expected, &["a/10".to_owned(), "a/100000".to_owned()]);
+}

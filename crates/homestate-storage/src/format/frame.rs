@@ -1,10 +1,12 @@
 //! The frames of a log file.
 //!
 //! A frame is a fixed prefix, a header, the key column and the value column. Each of the three has
-//! its own checksum, so that a reader can verify one without reading the next.
+//! its own checksum, so that a reader can verify one without reading the next. Zeros may follow an uncompressed
+//! key column, and count as part of it.
 
 use bytes::Bytes;
 use homestate_core::{Position, knowledge::Epoch, log::ActorEntry, record::Record};
+use homestate_fs::PAGE_BYTES;
 use serde::{Deserialize, Serialize};
 
 use super::{append_serialized, compression::Compression, summary::Summary};
@@ -64,12 +66,23 @@ impl Frame {
         }
     }
 
-    pub fn encode_for_tail(&self, output: &mut Vec<u8>) {
+    /// With `padded_offset`, the frame's offset in its file, a record ends at a multiple of [`PAGE_BYTES`].
+    pub fn encode_for_tail(&self, output: &mut Vec<u8>, padded_offset: Option<u64>) {
         let summary = if let Self::Record(record) = self { Summary::compute(record) } else { None };
-        self.encode(output, summary, Compression::Disabled);
+        self.encode_padded(output, summary, Compression::Disabled, padded_offset);
     }
 
     pub fn encode(&self, output: &mut Vec<u8>, summary: Option<Summary>, key_compression: Compression) {
+        self.encode_padded(output, summary, key_compression, None);
+    }
+
+    fn encode_padded(
+        &self,
+        output: &mut Vec<u8>,
+        summary: Option<Summary>,
+        key_compression: Compression,
+        padded_offset: Option<u64>,
+    ) {
         let (header, batch) = match self {
             Self::Record(Record { positions, batch }) => {
                 let (has_system_key, raw_value_bytes) = (batch.keys.has_system_key(), batch.values.get_raw_length());
@@ -94,6 +107,10 @@ impl Frame {
         let keys_start = output.len();
         if let Some(batch) = batch {
             key_compression.encode(output, |output| append_serialized(output, &batch.keys));
+            if let Some(offset) = padded_offset {
+                let end_offset = offset + (output.len() - start + batch.values.get_stored_bytes().len()) as u64;
+                output.resize(output.len() + end_offset.wrapping_neg() as usize % PAGE_BYTES, 0);
+            }
         }
         let (keys, values) = (&output[keys_start..], batch.map_or(&[][..], |batch| batch.values.get_stored_bytes()));
         let fields = [

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::{Entry, Operation, WriteHeader, actor_index::ActorIndex, varint};
+use super::{Entry, Operation, WriteHeader, actor_index::ActorIndex, frame_cache::FrameCache, varint};
 use crate::{ActorId, DeviceId, Position, Version, system::is_system_key};
 
 const OPERATION_MASK: u8 = 0b11;
@@ -16,6 +16,7 @@ const CONTINUES_TRANSACTION: u8 = 0b100;
 /// These hold a gate decision without a reallocation.
 const INITIAL_ROW_BYTES: usize = 120;
 const INITIAL_DETAIL_BYTES: usize = 24;
+const CACHE_LINE_BYTES: usize = 64;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct KeyColumn {
@@ -27,6 +28,8 @@ pub struct KeyColumn {
     actors: SmallVec<[ActorId; 2]>,
     #[serde(with = "crate::shared_bytes")]
     rows: Bytes,
+    #[serde(skip)]
+    compressed_rows: FrameCache,
 }
 
 /// Sums over the rows of a [`KeyColumn`]. The size of a write is that of its key and its value.
@@ -64,6 +67,7 @@ impl KeyColumn {
     /// It decodes no detail, and so is several times faster than a pass over the entries. It calls `visit_key`
     /// for each row.
     pub fn compute_totals(&self, mut visit_key: impl FnMut(&[u8])) -> KeyTotals {
+        self.load_into_cache();
         let (mut totals, mut decoder) = (KeyTotals::default(), self.decode());
         while let Some(Row { key, detail, value_range, .. }) = decoder.find_row(&mut |_| true) {
             visit_key(key);
@@ -84,7 +88,29 @@ impl KeyColumn {
         totals
     }
 
+    /// Call it before a scan of rows that were not read recently. Each row's offset depends on the previous row, so the
+    /// scan would wait for one cache line after another, while these reads overlap.
+    pub fn load_into_cache(&self) {
+        std::hint::black_box(self.rows.iter().step_by(CACHE_LINE_BYTES).fold(0, |sum, byte| sum ^ byte));
+    }
+
+    /// Makes this column and its later clones compress their rows at most once. A sender calls it for a record that goes
+    /// to several devices.
+    pub fn share_compressed_rows(&mut self) {
+        self.compressed_rows.enable(self.rows.len());
+    }
+
+    /// Returns the rows as one zstd frame.
+    pub(crate) fn compress_rows(&self) -> Option<Bytes> {
+        self.compressed_rows.get_or_compress(&self.rows)
+    }
+
+    pub(crate) fn get_rows(&self) -> &Bytes {
+        &self.rows
+    }
+
     pub(crate) fn replace_rows(&mut self, rows: Bytes) -> Bytes {
+        self.compressed_rows = FrameCache::default();
         std::mem::replace(&mut self.rows, rows)
     }
 

@@ -13,6 +13,7 @@
 
 mod actor_index;
 mod builder;
+mod frame_cache;
 mod keys;
 mod values;
 pub mod varint;
@@ -21,6 +22,7 @@ mod versions;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+pub(crate) use self::values::compress_frame;
 pub use self::{
     builder::BatchBuilder,
     keys::{KeyColumn, KeyTotals},

@@ -33,6 +33,14 @@ pub struct ValueColumn {
     bytes: Bytes,
 }
 
+/// Returns one zstd frame, which may be longer than `bytes`.
+pub(crate) fn compress_frame(bytes: &[u8]) -> Option<Vec<u8>> {
+    let mut compressor = COMPRESSOR.take().or_else(|| Compressor::new(COMPRESSION_LEVEL).ok())?;
+    let frame = compressor.compress(bytes).ok()?;
+    COMPRESSOR.set(Some(compressor));
+    Some(frame)
+}
+
 impl ValueColumn {
     pub(crate) fn compress(values: Vec<u8>) -> Self {
         Self::compress_frames(values, &[])
@@ -47,13 +55,11 @@ impl ValueColumn {
     pub(super) fn compress_frames(values: Vec<u8>, frame_starts: &[usize]) -> Self {
         let raw_length = u32::try_from(values.len()).expect("a batch holds less than 4 GiB of values");
         let compress = || {
-            let mut compressor = COMPRESSOR.take().or_else(|| Compressor::new(COMPRESSION_LEVEL).ok())?;
             let (mut compressed, mut start) = (Vec::new(), 0);
             for &end in frame_starts.iter().chain([&values.len()]) {
-                let frame = compressor.compress(&values[std::mem::replace(&mut start, end)..end]).ok()?;
+                let frame = compress_frame(&values[std::mem::replace(&mut start, end)..end])?;
                 if compressed.is_empty() { compressed = frame } else { compressed.extend(frame) }
             }
-            COMPRESSOR.set(Some(compressor));
             (compressed.len() < values.len()).then_some(compressed)
         };
         let compressed = (values.len() >= MIN_COMPRESSED_INPUT_BYTES).then(compress).flatten();

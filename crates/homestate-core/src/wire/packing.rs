@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::resumption::Extent;
 use crate::{
     Error, Result,
-    batch::{KeyColumn, ValueColumn},
+    batch::{KeyColumn, ValueColumn, compress_frame},
     limits::MAX_BATCH_VALUE_BYTES,
     model,
     request::Request,
@@ -19,6 +19,8 @@ use crate::{
 
 /// Fewer key bytes than this do not repay a compression frame.
 const MIN_PACKED_BYTES: usize = 1024;
+/// A smaller key column compresses much better together with its neighbours.
+const MIN_SEPARATE_FRAME_BYTES: usize = 8 << 10;
 /// Smaller read sets stay as they are, so that the gate can share one scan among them.
 const MIN_PACKED_READ_BYTES: usize = 4096;
 /// Bounds the memory to which one small frame expands.
@@ -84,9 +86,26 @@ pub(crate) fn pack_message(message: Message) -> Message {
     if !(MIN_PACKED_BYTES..=MAX_BATCH_VALUE_BYTES).contains(&byte_count) {
         return bulk.into_message();
     }
-    let rows: Vec<Bytes> = columns.into_iter().map(|column| column.replace_rows(Bytes::new())).collect();
-    let row_lengths = rows.iter().map(|rows| rows.len() as u32).collect();
-    Message::Packed(Box::new(Packed { extent, bulk, row_lengths, rows: ValueColumn::compress(rows.concat()) }))
+    let rows = compress_columns(&columns);
+    let row_lengths = columns.into_iter().map(|column| column.replace_rows(Bytes::new()).len() as u32).collect();
+    Message::Packed(Box::new(Packed { extent, bulk, row_lengths, rows }))
+}
+
+/// A large column is a zstd frame of its own, so it is compressed once for all the chunks that have its record.
+fn compress_columns(columns: &[&mut KeyColumn]) -> ValueColumn {
+    let join_rows =
+        |columns: &[&mut KeyColumn]| Vec::from_iter(columns.iter().map(|column| &column.get_rows()[..])).concat();
+    let is_small = |column: &KeyColumn| column.get_rows().len() < MIN_SEPARATE_FRAME_BYTES;
+    let frames = columns.chunk_by(|left, right| is_small(left) && is_small(right)).map(|group| match group {
+        [column] => column.compress_rows(),
+        _ => compress_frame(&join_rows(group)).map(Bytes::from),
+    });
+    let raw_length: usize = columns.iter().map(|column| column.get_rows().len()).sum();
+    let stored_bytes = match frames.collect::<Option<Vec<_>>>() {
+        Some(frames) if frames.iter().map(Bytes::len).sum::<usize>() < raw_length => frames.concat(),
+        _ => join_rows(columns),
+    };
+    ValueColumn::from_parts(raw_length as u32, stored_bytes.into())
 }
 
 fn get_reads(request: &mut Request) -> Option<&mut ReadSet> {
@@ -153,6 +172,7 @@ mod tests {
     use crate::{
         ActorId, Cursor, DeviceId, Version,
         batch::{BatchBuilder, Operation, WriteHeader},
+        record::{Positions, Record},
     };
 
     fn build_upload(write_count: u64) -> Message {
@@ -180,6 +200,32 @@ mod tests {
         let packed = pack_message(large.clone());
         assert!(packed.get_bulk_bytes() < large.get_bulk_bytes() / 2);
         assert_eq!(unpack_message(packed), Ok(large));
+    }
+
+    #[test]
+    fn chunk_packs_to_the_same_bytes_whether_or_not_its_large_columns_were_compressed_before() {
+        let build_record = |write_count| {
+            let Message::Writes(Writes { batch, .. }) = build_upload(write_count) else { unreachable!() };
+            Record { positions: Positions::new_contiguous(1, write_count as usize), batch }
+        };
+        let mut chunk = LogChunk {
+            after: Cursor::default(),
+            through: Cursor::default(),
+            required_head: None,
+            required_writes: Default::default(),
+            epochs: Vec::new(),
+            records: [3, 5, 500, 2, 700].map(build_record).into(),
+            assignments: Vec::new(),
+            actors: Vec::new(),
+        };
+        let expected = pack_message(Message::Log(chunk.clone()));
+        chunk.records.iter_mut().for_each(|record| record.batch.keys.share_compressed_rows());
+        for _ in 0..2 {
+            assert_eq!(pack_message(Message::Log(chunk.clone())), expected);
+        }
+        let keys = &chunk.records[2].batch.keys;
+        assert_eq!(keys.compress_rows().unwrap().as_ptr(), keys.clone().compress_rows().unwrap().as_ptr());
+        assert_eq!(unpack_message(expected), Ok(Message::Log(chunk)));
     }
 
     #[test]

@@ -195,7 +195,9 @@ impl LazyRecord {
             let bytes = files.read_bytes(location.file, location.keys.offset, self.get_column_bytes() as usize)?;
             self.decode_columns(files, &bytes)?;
         }
-        let (keys, values) = (self.load_keys(files)?.clone(), self.load_values(files)?.clone());
+        self.load_keys(files)?;
+        self.keys.iter_mut().for_each(KeyColumn::share_compressed_rows);
+        let (keys, values) = (self.get_keys().clone(), self.load_values(files)?.clone());
         Ok(Record { positions: self.positions.clone(), batch: Batch { versions: self.versions.clone(), keys, values } })
     }
 
@@ -215,6 +217,7 @@ impl LazyRecord {
         let first = self.positions.get_first();
         let is_contiguous = self.positions.get_last() - first + 1 == self.versions.get_write_count() as u64;
         let (mut row_count, mut next_index) = (0, 0);
+        self.get_keys().load_into_cache();
         let entries = batch::find_entries(&self.versions, self.get_keys(), move |key| {
             row_count += 1;
             is_match(if is_contiguous { first + row_count - 1 } else { row_positions.next().unwrap_or(0) }, key)
@@ -262,7 +265,8 @@ impl LazyRecord {
         }
     }
 
-    /// Returns the memory of this record with its keys loaded, without values that can be unloaded.
+    /// Returns the memory of this record with its keys loaded, without values that can be unloaded. A download on a slow
+    /// link adds the compressed keys, which are about a tenth of a record.
     pub fn get_retained_bytes(&self) -> usize {
         let column_bytes = match self.location {
             Some(location) => location.keys.length as usize,

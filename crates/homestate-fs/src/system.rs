@@ -199,9 +199,13 @@ impl FileHandle for SystemFile {
 
     #[cfg(target_os = "linux")]
     fn prefetch_range(&self, range: std::ops::Range<u64>) {
-        let (offset, length) = (range.start as _, (range.end - range.start) as _);
-        // SAFETY: the descriptor is open and no memory is passed. A failure costs only speed.
-        unsafe { libc::posix_fadvise(self.file.as_raw_fd(), offset, length, libc::POSIX_FADV_WILLNEED) };
+        // The kernel shortens a longer range to the device's read-ahead size, whose default is this.
+        const MAX_PREFETCH_BYTES: u64 = 128 << 10;
+        for offset in range.clone().step_by(MAX_PREFETCH_BYTES as usize) {
+            let length = MAX_PREFETCH_BYTES.min(range.end - offset);
+            // SAFETY: the descriptor is open and no memory is passed. A failure costs only speed.
+            unsafe { libc::posix_fadvise(self.file.as_raw_fd(), offset as _, length as _, libc::POSIX_FADV_WILLNEED) };
+        }
     }
 
     #[cfg(target_os = "linux")]

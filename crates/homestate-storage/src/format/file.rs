@@ -231,6 +231,11 @@ impl FileSet {
         })
     }
 
+    /// Starts to read `range`, which may have any length, into the page cache.
+    pub fn read_ahead(&mut self, file: FileId, range: Range<u64>) -> Result<()> {
+        call_blocking(self.run_blocking, || self.open_descriptor(file).map(|file| file.prefetch_range(range)))
+    }
+
     pub fn read_bytes(&mut self, file: FileId, offset: u64, length: usize) -> Result<Bytes> {
         if length == 0 {
             return Ok(Bytes::new());

@@ -1,5 +1,7 @@
 //! Reads the frames of a log file.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use homestate_fs::MIN_DIRECT_BYTES;
 
@@ -15,6 +17,32 @@ const MIN_READ_BYTES: usize = 4 << 10;
 /// Small frames were written through the page cache, and are read through it.
 const SMALL_FRAME_READ_BYTES: usize = MIN_DIRECT_BYTES - 1;
 const FULL_READ_BYTES: usize = 1 << 20;
+/// A pass with fewer reads is not prefetched.
+const MIN_PREFETCH_READ_COUNT: u64 = 16;
+/// Nor is one that advances further with each read: reading this much costs about as much as one more request.
+const MAX_PREFETCH_BYTES_PER_READ: u64 = 48 << 10;
+/// Bounds what a sync of the WAL may wait for in the disk's queue.
+const PREFETCH_BYTES: u64 = 1 << 20;
+
+/// Decides what to prefetch for a pass over frames whose offsets are unknown. Each offset follows from the previous
+/// header, so a cold tail would otherwise wait for the disk up to a thousand times in sequence.
+struct Prefetcher {
+    start_offset: u64,
+    read_count: u64,
+    prefetched_offset: u64,
+}
+
+impl Prefetcher {
+    /// Returns what to prefetch before a read at the start of `remaining`.
+    fn record_read(&mut self, remaining: Range<u64>) -> Option<Range<u64>> {
+        self.read_count += 1;
+        let is_dense = self.read_count >= MIN_PREFETCH_READ_COUNT
+            && remaining.start - self.start_offset <= self.read_count * MAX_PREFETCH_BYTES_PER_READ;
+        let range = self.prefetched_offset.max(remaining.start)..remaining.end.min(remaining.start + PREFETCH_BYTES);
+        let is_due = is_dense && !range.is_empty() && range.start < remaining.start + PREFETCH_BYTES / 2;
+        is_due.then_some(range).inspect(|range| self.prefetched_offset = range.end)
+    }
+}
 
 #[expect(clippy::large_enum_variant, reason = "nearly every frame is a record")]
 pub enum LazyFrame {
@@ -32,10 +60,11 @@ pub struct FrameReader {
     buffer: Bytes,
     read_ahead_bytes: usize,
     is_full_read: bool,
+    prefetcher: Option<Prefetcher>,
 }
 
 impl FrameReader {
-    pub fn new(file: FileId, range: std::ops::Range<u64>) -> Self {
+    pub fn new(file: FileId, range: Range<u64>) -> Self {
         Self {
             file,
             offset: range.start,
@@ -43,7 +72,13 @@ impl FrameReader {
             buffer: Bytes::new(),
             read_ahead_bytes: MIN_READ_BYTES,
             is_full_read: false,
+            prefetcher: None,
         }
+    }
+
+    /// Prefetches the rest of the range if its frames turn out to be many.
+    pub fn with_prefetch(self) -> Self {
+        Self { prefetcher: Some(Prefetcher { start_offset: self.offset, read_count: 0, prefetched_offset: 0 }), ..self }
     }
 
     /// Reads every frame whole, in large steps.
@@ -124,9 +159,32 @@ impl FrameReader {
             return Err(files.build_corrupt(self.file, format_args!("the frame at offset {} is too long", self.offset)));
         }
         if self.buffer.len() < min_bytes {
+            if let Some(range) =
+                self.prefetcher.as_mut().and_then(|prefetcher| prefetcher.record_read(self.offset..self.end_offset))
+            {
+                files.read_ahead(self.file, range)?;
+            }
             let length = self.read_ahead_bytes.clamp(min_bytes, remaining_bytes);
             self.buffer = files.read_bytes(self.file, self.offset, length)?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn list_prefetched_kib(frame_kib: usize, end_kib: u64) -> Vec<Range<u64>> {
+        let mut prefetcher = Prefetcher { start_offset: 0, read_count: 0, prefetched_offset: 0 };
+        let ranges = (0..end_kib).step_by(frame_kib).filter_map(|kib| prefetcher.record_read(kib << 10..end_kib << 10));
+        ranges.map(|range| range.start >> 10..range.end >> 10).collect()
+    }
+
+    #[test]
+    fn only_a_long_dense_pass_is_prefetched_and_each_byte_once() {
+        assert_eq!(list_prefetched_kib(8, 2000), [120..1144, 1144..1664, 1664..2000]);
+        assert_eq!(list_prefetched_kib(8, 120), []);
+        assert_eq!(list_prefetched_kib(150, 8000), []);
     }
 }

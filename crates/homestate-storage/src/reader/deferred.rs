@@ -74,8 +74,16 @@ impl LogCache {
         }
         let run_count = self.manifest.get_complete_runs().len();
         let (actors, mut records) = (self.list_actors(run_count)?, Vec::new());
-        let (indexed_segments, deferred_segments) = self.manifest.split_segments();
-        for Segment { file, .. } in deferred_segments {
+        let mut filters = Vec::new();
+        for run in &self.manifest.runs[run_count..] {
+            filters.extend(read_record_filters(&mut self.files, run)?);
+        }
+        let (mut filters, (indexed_segments, deferred_segments)) =
+            (filters.into_iter().peekable(), self.manifest.split_segments());
+        for segment @ Segment { file, .. } in deferred_segments {
+            let filters =
+                std::iter::from_fn(|| filters.next_if(|filter| filter.first_position <= segment.get_last_position()));
+            self.files.prefetch_ranges(&Vec::from_iter(filters.map(|filter| (file.id, filter.key_range))))?;
             records.extend(FrameReader::new(file.id, FILE_HEADER_BYTES..file.length).read_records(&mut self.files)?);
         }
         self.manifest.segments.truncate(indexed_segments.len());

@@ -1,6 +1,11 @@
 //! Works out which writes are live, for the index builder and for a staged catch-up.
 
-use homestate_core::{ActorId, Position, Version, log::LiveWrite, system::is_system_key};
+use homestate_core::{
+    ActorId, Position, Version,
+    batch::{Entry, Operation},
+    log::LiveWrite,
+    system::is_system_key,
+};
 use roaring::RoaringTreemap;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -8,8 +13,9 @@ use super::{LogCache, log_cache::Columns, sorted_tail::SortedTail};
 use crate::{
     Result,
     format::{
+        file::FileSet,
         lazy_record::KeyKinds,
-        manifest::{Segment, TableKind},
+        manifest::{Run, Segment, TableKind},
         table::BlockCaching,
     },
     index::{
@@ -31,7 +37,8 @@ impl LogCache {
         self.load_deferred_records()?;
         self.load_tail_keys()?;
         let (mut removed_positions, mut added_positions) = (Vec::new(), Vec::new());
-        self.resolve_keys(KeyKinds::All, |key, old_versions, new_versions| {
+        let tail = SortedTail::new(&self.tail, KeyKinds::All);
+        resolve_keys(&mut self.files, &self.manifest.runs, &tail, |key, old_versions, new_versions| {
             removed_positions.extend(old_versions.iter().map(|stored| stored.position));
             added_positions.extend(new_versions.iter().map(|stored| stored.position));
             visit(key, old_versions, new_versions);
@@ -40,30 +47,40 @@ impl LogCache {
         Ok((indexed_positions - build_bitmap(removed_positions)) | build_bitmap(added_positions))
     }
 
-    /// As [`Self::resolve_tail`], for the system keys alone.
-    pub fn resolve_system_keys(&mut self, visit: impl FnMut(&str, &[StoredVersion], Versions)) -> Result<()> {
-        self.resolve_keys(KeyKinds::System, visit)
+    /// Returns the result of [`Self::resolve_tail`], but sorts and looks up only the keys of which a write supersedes or
+    /// retires something. The household's gate waits for it, and the writes of an import do neither.
+    pub(super) fn compute_live_positions(&mut self) -> Result<RoaringTreemap> {
+        self.load_deferred_records()?;
+        self.load_tail_keys()?;
+        let mut positions = read_live_positions(&mut self.files, &self.manifest.runs)?;
+        let mut changed_keys = FxHashSet::default();
+        for record in &self.tail {
+            let (first, last) = (record.positions.get_first(), record.positions.get_last());
+            if last - first + 1 == record.versions.get_write_count() as u64 {
+                positions.insert_range(first..=last);
+            } else {
+                positions.extend(record.positions.iter());
+            }
+            for (_, Entry { header, .. }) in record.iter_writes(KeyKinds::All) {
+                if !header.supersedes.is_empty() || header.operation == Operation::Retire {
+                    changed_keys.insert(header.key.as_bytes());
+                }
+            }
+        }
+        let writes = self.tail.iter().flat_map(|record| record.find_entries(|_, key| changed_keys.contains(key)));
+        let (tail, mut added_positions) = (SortedTail::from_writes(writes, 0), Vec::new());
+        let mut removed_positions = Vec::from_iter(tail.iter_positions());
+        resolve_keys(&mut self.files, &self.manifest.runs, &tail, |_, old_versions, new_versions| {
+            removed_positions.extend(old_versions.iter().map(|stored| stored.position));
+            added_positions.extend(new_versions.iter().map(|stored| stored.position));
+        })?;
+        Ok((positions - build_bitmap(removed_positions)) | build_bitmap(added_positions))
     }
 
-    fn resolve_keys(&mut self, kinds: KeyKinds, mut visit: impl FnMut(&str, &[StoredVersion], Versions)) -> Result<()> {
-        let (files, runs) = (&mut self.files, &self.manifest.runs);
-        self.tail.iter_mut().try_for_each(|record| record.load_writes(files, kinds))?;
-        let tail = SortedTail::new(&self.tail, kinds);
-        let mut system_cursor = IndexCursor::open(files, runs, TableKind::SystemKeys, BlockCaching::Disabled)?;
-        let user_runs = if kinds == KeyKinds::All { &runs[..] } else { &[] };
-        let mut user_cursor = IndexCursor::open(files, user_runs, TableKind::UserKeys, BlockCaching::Disabled)?;
-        for writes in tail.iter_keys() {
-            let key = writes.clone().next().expect("a key has a write").key;
-            let cursor = if is_system_key(key) { &mut system_cursor } else { &mut user_cursor };
-            cursor.find_key(files, key.as_bytes())?;
-            let old_versions = cursor.read_versions(files)?;
-            let mut new_versions = if old_versions.is_empty() { Versions::new() } else { old_versions.clone() };
-            for write in writes {
-                write.summary.apply_to(tail.get_superseded(write), &mut new_versions, |_| ());
-            }
-            visit(key, &old_versions, new_versions);
-        }
-        Ok(())
+    /// As [`Self::resolve_tail`], for the system keys alone.
+    pub fn resolve_system_keys(&mut self, visit: impl FnMut(&str, &[StoredVersion], Versions)) -> Result<()> {
+        self.tail.iter_mut().try_for_each(|record| record.load_writes(&mut self.files, KeyKinds::System))?;
+        resolve_keys(&mut self.files, &self.manifest.runs, &SortedTail::new(&self.tail, KeyKinds::System), visit)
     }
 
     pub(super) fn find_purgeable_tombstones(&mut self, limit: usize) -> Result<Vec<LiveWrite>> {
@@ -165,6 +182,31 @@ impl LogCache {
         })?;
         Ok(f64::from(superseding_count) / f64::from(sample_count.max(1)))
     }
+}
+
+/// Calls `visit` for each key of `tail`, with its live versions in `runs` and after `tail`.
+fn resolve_keys(
+    files: &mut FileSet,
+    runs: &[Run],
+    tail: &SortedTail<'_>,
+    mut visit: impl FnMut(&str, &[StoredVersion], Versions),
+) -> Result<()> {
+    let (mut system_cursor, mut user_cursor) = (None, None);
+    for writes in tail.iter_keys() {
+        let key = writes.clone().next().expect("a key has a write").key;
+        let cursor = match if is_system_key(key) { &mut system_cursor } else { &mut user_cursor } {
+            Some(cursor) => cursor,
+            closed => closed.insert(IndexCursor::open(files, runs, TableKind::for_key(key), BlockCaching::Disabled)?),
+        };
+        cursor.find_key(files, key.as_bytes())?;
+        let old_versions = cursor.read_versions(files)?;
+        let mut new_versions = if old_versions.is_empty() { Versions::new() } else { old_versions.clone() };
+        for write in writes {
+            write.summary.apply_to(tail.get_superseded(write), &mut new_versions, |_| ());
+        }
+        visit(key, &old_versions, new_versions);
+    }
+    Ok(())
 }
 
 fn build_bitmap(mut positions: Vec<Position>) -> RoaringTreemap {

@@ -1,12 +1,14 @@
 //! The read cache of one household: its manifest, its tail and recently read segment spans.
 
+use std::ops::Range;
+
 use homestate_core::{
     ActorId, Cursor, Position, Version,
     knowledge::EpochHistory,
     log::{ActorEntry, LiveWrite},
     record::Record,
 };
-use homestate_fs::Location;
+use homestate_fs::{Location, PAGE_BYTES};
 use rustc_hash::FxHashMap;
 
 use super::{OmittedValue, decoded_records::DecodedRecords, overlay::Overlay, read_ahead::ReadAhead};
@@ -28,6 +30,8 @@ use crate::{
 const MAX_TRANSIENT_BYTES: usize = 4 << 20;
 /// A reader that passes over consecutive spans reads about this much at once.
 const SEQUENTIAL_READ_BYTES: u64 = 256 << 10;
+/// A scan of the keys of large records requests this many from the disk at once.
+const PREFETCHED_SPAN_COUNT: usize = 32;
 const RECENT_RECORD_COUNT: usize = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -80,6 +84,8 @@ pub struct LogCache {
     pub(super) spans: FxHashMap<(usize, usize), Vec<LazyRecord>>,
     /// The segment and span indexes that follow the last spans that were read.
     next_span: Option<(usize, usize)>,
+    /// The segment and span indexes of the last prefetch.
+    prefetched_spans: (usize, Range<usize>),
 }
 
 impl LogCache {
@@ -110,6 +116,7 @@ impl LogCache {
             decoded_bytes: 0,
             spans: FxHashMap::default(),
             next_span: None,
+            prefetched_spans: (0, 0..0),
         };
         cache.read_tail(log)?;
         Ok(cache)
@@ -120,7 +127,7 @@ impl LogCache {
         let (first_file_index, first_offset, mut frame_count) = self.tail_read_cursor;
         for (file_index, tail) in log.tail.iter().enumerate().skip(first_file_index) {
             let offset = if file_index == first_file_index { first_offset } else { FILE_HEADER_BYTES };
-            let mut reader = FrameReader::new(tail.file.id, offset..tail.file.length);
+            let mut reader = FrameReader::new(tail.file.id, offset..tail.file.length).with_prefetch();
             while let Some(frame) = reader.read_frame(&mut self.files)? {
                 frame_count += 1;
                 if frame_count > self.tail_frame_count {
@@ -215,6 +222,10 @@ impl LogCache {
         let end_index = segment.spans.partition_point(|span| span.end_offset <= max_offset).max(first_index + 1);
         let reader = FrameReader::new(segment.file.id, first_range.start..segment.spans[end_index - 1].end_offset);
         let records = if is_full { reader.with_full_read() } else { reader }.read_records(&mut self.files)?;
+        if !is_full && self.next_span == Some((segment_index, first_index)) {
+            self.prefetch_key_columns(segment_index, end_index, &records)?;
+        }
+        let segment = &self.manifest.segments[segment_index];
         self.decoded_bytes += records.iter().map(LazyRecord::get_retained_bytes).sum::<usize>();
         let mut records = records.into_iter().peekable();
         for (span, span_index) in segment.spans[first_index..end_index].iter().zip(first_index..) {
@@ -223,6 +234,25 @@ impl LogCache {
         }
         self.next_span = Some((segment_index, end_index));
         Ok(())
+    }
+
+    /// Starts to read the headers and keys of some spans from `first_index` on, unless that was just done. They are
+    /// assumed to take about the same share of each span as in the preceding `records`.
+    fn prefetch_key_columns(&mut self, segment_index: usize, first_index: usize, records: &[LazyRecord]) -> Result<()> {
+        let segment = &self.manifest.segments[segment_index];
+        let is_prefetched = self.prefetched_spans.0 == segment_index && self.prefetched_spans.1.contains(&first_index);
+        let Some(location) = records.first().and_then(|record| record.location).filter(|_| !is_prefetched) else {
+            return Ok(());
+        };
+        let key_share =
+            (location.values.offset - location.offset) as f64 / (location.get_end_offset() - location.offset) as f64;
+        let indexes = first_index..segment.spans.len().min(first_index + PREFETCHED_SPAN_COUNT);
+        let ranges = indexes.clone().map(|index| {
+            let Range { start, end } = segment.get_span_range(index);
+            (segment.file.id, start..end.min(start + ((end - start) as f64 * key_share) as u64 + PAGE_BYTES as u64))
+        });
+        self.prefetched_spans = (segment_index, indexes);
+        self.files.prefetch_ranges(&Vec::from_iter(ranges))
     }
 
     /// Calls `visit` with each record that has a position greater than `after`, until it returns

@@ -11,7 +11,10 @@ mod read_ahead;
 mod sorted_tail;
 mod usage;
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::{
+    cell::LazyCell,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use homestate_core::{
     ActorId, Cursor, HouseholdId, Knowledge, Position, Version,
@@ -39,6 +42,7 @@ use crate::{
     Result, StorageError,
     blocking::call_blocking,
     cache::{CacheKind, CacheSlot},
+    format::{key_filter::KeyHash, summary::is_system_key},
     household::Household,
     maintenance::Job,
     storage::Node,
@@ -252,8 +256,14 @@ impl ItemView for HouseholdReader<'_> {
         selectors: &SelectorSet<'_>,
         visit: &mut dyn FnMut(&str, Version, Option<Position>),
     ) -> homestate_core::Result<()> {
+        // A record's filter has only its user keys.
+        let is_filterable = selectors.prefixes.is_empty() && !selectors.keys.iter().any(|key| is_system_key(key));
+        let hashes = LazyCell::new(|| Vec::from_iter(selectors.keys.iter().map(|key| KeyHash::new(key))));
         self.read(|log| {
             log.visit_records(after, Columns::Keys, |record, files| {
+                if is_filterable && record.has_summary() && !hashes.iter().any(|hash| record.may_contain(*hash)) {
+                    return Ok(true);
+                }
                 record.load_keys(files)?;
                 for (position, entry) in record.find_entries(|position, key| position > after && selectors.matches(key))
                 {
@@ -286,7 +296,7 @@ impl LogSource for HouseholdReader<'_> {
     }
 
     fn get_live_positions(&mut self) -> homestate_core::Result<RoaringTreemap> {
-        self.read(|log| call_blocking(log.files.run_blocking, || log.resolve_tail(|_, _, _| {})))
+        self.read(|log| call_blocking(log.files.run_blocking, || log.compute_live_positions()))
     }
 
     fn get_actor_changes(&mut self, after: Position) -> homestate_core::Result<Vec<ActorEntry>> {

@@ -1,6 +1,6 @@
 //! Orders a tail's writes by key, and then by position.
 
-use homestate_core::Version;
+use homestate_core::{Position, Version, batch::Entry};
 
 use crate::{
     format::lazy_record::{KeyKinds, LazyRecord},
@@ -29,18 +29,25 @@ impl<'a> SortedTail<'a> {
     /// The writes of `kinds` must be loaded.
     pub fn new(records: &'a [LazyRecord], kinds: KeyKinds) -> Self {
         let write_count = records.iter().map(|record| record.versions.get_write_count()).sum();
-        let (mut writes, mut superseded) =
-            (Vec::with_capacity(if kinds == KeyKinds::All { write_count } else { 0 }), Vec::new());
-        for record in records {
-            for (position, entry) in record.iter_writes(kinds) {
-                let start = superseded.len() as u32;
-                superseded.extend_from_slice(&entry.header.supersedes);
-                let (key, summary) = (entry.header.key, WriteSummary::new(position, &entry));
-                writes.push(TailWrite { key, summary, superseded_range: [start, superseded.len() as u32] });
-            }
-        }
+        let entries = records.iter().flat_map(|record| record.iter_writes(kinds));
+        Self::from_writes(entries, if kinds == KeyKinds::All { write_count } else { 0 })
+    }
+
+    /// `entries` are in position order.
+    pub fn from_writes(entries: impl Iterator<Item = (Position, Entry<'a>)>, capacity: usize) -> Self {
+        let (mut writes, mut superseded) = (Vec::with_capacity(capacity), Vec::new());
+        entries.for_each(|(position, entry)| {
+            let start = superseded.len() as u32;
+            superseded.extend_from_slice(&entry.header.supersedes);
+            let (key, summary) = (entry.header.key, WriteSummary::new(position, &entry));
+            writes.push(TailWrite { key, summary, superseded_range: [start, superseded.len() as u32] });
+        });
         let order = sort_keys(writes.len(), |index| writes[index].key.as_bytes());
         Self { writes, superseded, order }
+    }
+
+    pub fn iter_positions(&self) -> impl Iterator<Item = Position> {
+        self.writes.iter().map(|write| write.summary.position)
     }
 
     /// Yields the writes of each key.

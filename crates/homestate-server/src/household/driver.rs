@@ -33,6 +33,13 @@ use crate::{
 /// After this many steps the task yields to other households.
 const MAX_STEPS_PER_POLL: usize = 4;
 
+struct ArchiveWait {
+    position: Position,
+    /// It requests a flush.
+    is_urgent: bool,
+    future: Fuse<BoxFuture<'static, ()>>,
+}
+
 pub(super) struct Driver {
     node: Arc<Node>,
     household: HouseholdId,
@@ -47,8 +54,7 @@ pub(super) struct Driver {
     round_result: Option<homestate_consensus::Result<()>>,
     permit_request: Option<BoxFuture<'static, Option<Permit>>>,
     permit: Option<Permit>,
-    /// With the position for whose archiving it waits.
-    archive_wait: Option<(Position, Fuse<BoxFuture<'static, ()>>)>,
+    archive_wait: Option<ArchiveWait>,
     /// With the host's time for which it is armed.
     timer: Option<(u64, Pin<Box<Sleep>>)>,
 }
@@ -138,7 +144,7 @@ impl Driver {
                     wake_ms = wake_ms.into_iter().chain([request.keepalive_ms]).min();
                 }
             }
-            let has_more = self.poll_archive(context, step.awaited_archive_position) || step.has_more;
+            let has_more = self.poll_archive(context, step.awaited_archive_position, step.is_archive_wait_urgent) || step.has_more;
             if !has_more && self.permit.is_none() && self.round_result.is_none() && !self.poll_timer(context, wake_ms) {
                 return Poll::Pending;
             }
@@ -200,18 +206,26 @@ impl Driver {
     }
 
     /// Returns true once when the archive reaches `awaited_position`.
-    fn poll_archive(&mut self, context: &mut Context<'_>, awaited_position: Option<Position>) -> bool {
+    fn poll_archive(&mut self, context: &mut Context<'_>, awaited_position: Option<Position>, is_urgent: bool) -> bool {
         let (node, household) = (&self.node, self.household);
-        self.archive_wait.take_if(|(position, wait)| {
-            Some(*position) != awaited_position
-                || wait.is_terminated() && node.get_archive_progress(household).get_position() < *position
+        self.archive_wait.take_if(|wait| {
+            Some(wait.position) != awaited_position
+                || is_urgent && !wait.is_urgent
+                || wait.future.is_terminated() && node.get_archive_progress(household).get_position() < wait.position
         });
         let Some(position) = awaited_position else { return false };
-        let (_, wait) = self.archive_wait.get_or_insert_with(|| {
+        let wait = self.archive_wait.get_or_insert_with(|| {
             let node = node.clone();
-            (position, async move { node.wait_until_archived(household, position).await }.boxed().fuse())
+            let future = async move {
+                let mut progress = node.archive.watch_progress();
+                while !is_urgent && node.get_archive_progress(household).get_position() < position {
+                    let _ = progress.changed().await;
+                }
+                node.wait_until_archived(household, position).await
+            };
+            ArchiveWait { position, is_urgent, future: future.boxed().fuse() }
         });
-        wait.poll_unpin(context).is_ready()
+        wait.future.poll_unpin(context).is_ready()
     }
 
     /// Returns whether the time has come. A timer that is already armed for an earlier time is kept.

@@ -64,6 +64,8 @@ pub struct Step {
     pub wake_ms: Option<u64>,
     /// The lowest position of the log for whose archiving something waits.
     pub awaited_archive_position: Option<Position>,
+    /// Otherwise the archive's next regular flush is soon enough.
+    pub is_archive_wait_urgent: bool,
     /// Another step may find work.
     pub has_more: bool,
     /// The household has been unused for [`Limits::idle_timeout_ms`], so the driver may drop the host.
@@ -271,6 +273,7 @@ impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> 
         step.is_idle = self.check_idleness(io.get_limits(), now_ms);
         if !self.is_round_in_flight() {
             step.awaited_archive_position = self.authority.get_awaited_archive_position();
+            step.is_archive_wait_urgent = self.authority.is_archive_wait_urgent();
         }
         // A round's end causes a step anyway.
         let deadline_ms = self.deadline.map(|(_, wake_ms)| wake_ms).filter(|wake_ms| *wake_ms > now_ms);

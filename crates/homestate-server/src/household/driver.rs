@@ -144,7 +144,8 @@ impl Driver {
                     wake_ms = wake_ms.into_iter().chain([request.keepalive_ms]).min();
                 }
             }
-            let has_more = self.poll_archive(context, step.awaited_archive_position, step.is_archive_wait_urgent) || step.has_more;
+            let has_more =
+                self.poll_archive(context, step.awaited_archive_position, step.is_archive_wait_urgent) || step.has_more;
             if !has_more && self.permit.is_none() && self.round_result.is_none() && !self.poll_timer(context, wake_ms) {
                 return Poll::Pending;
             }

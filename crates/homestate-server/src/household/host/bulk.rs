@@ -13,7 +13,16 @@ impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> 
         io: &impl HostIo<Connection = Connection, Charge = Charge>,
     ) -> NodeResult<bool> {
         let (limits, mut has_more) = (io.get_limits(), false);
-        self.sessions.iter_mut().for_each(|session| _ = session.flush_output(io));
+        for index in 0..self.sessions.len() {
+            // Its permit would be granted at once, and the download would only take a write and a packet of its own.
+            if self.sessions[index].has_short_catch_up(limits, &self.authority, self.head)
+                && !io.has_permit_waiters()
+                && self.has_output_room(limits)
+            {
+                io.with_log(|log| self.sessions[index].queue_log(io, &mut self.authority, log))?;
+            }
+            self.sessions[index].flush_output(io);
+        }
         for index in 0..self.sessions.len() {
             if self.sessions[index].has_live_push(limits, &self.authority, self.head) && self.has_output_room(limits) {
                 let session = &mut self.sessions[index];

@@ -8,6 +8,7 @@ use crate::admission::Class;
 
 /// What a frame costs beyond its length, so that tiny frames are bounded by count.
 const FRAME_OVERHEAD_BYTES: usize = 128;
+const SHORT_CATCH_UP_FACTOR: u64 = 4;
 /// Replies go first, but a device whose replies fill its link still gets a part of the log after this many.
 pub(super) const MAX_REPLIES_AHEAD_OF_LOG: usize = 64;
 
@@ -143,6 +144,17 @@ impl<Connection: OutputBuffer, Charge> Session<Connection, Charge> {
 
     pub fn has_live_push(&self, limits: &Limits, authority: &Authority, head: Position) -> bool {
         self.get_download_lag(authority, head).is_some_and(|lag| lag <= limits.max_live_write_count)
+    }
+
+    /// Reports whether a few replies are queued, and a download of a few times a live push would follow them.
+    pub fn has_short_catch_up(&self, limits: &Limits, authority: &Authority, head: Position) -> bool {
+        let is_short = |position| {
+            (1..=SHORT_CATCH_UP_FACTOR * limits.max_live_write_count).contains(&head.saturating_sub(position))
+        };
+        self.is_log_pending
+            && self.ending.is_none()
+            && (1..=limits.max_live_bytes).contains(&self.connection.get_queued_bytes())
+            && authority.get_download_position(self.id).is_some_and(is_short)
     }
 
     /// Returns the class of the permit that the next part of the download needs, if any.

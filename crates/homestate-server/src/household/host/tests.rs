@@ -289,3 +289,21 @@ fn replies_that_fill_the_link_do_not_starve_the_download() {
     }
     assert_eq!(driver.host.sessions[0].connection.log_count, 1);
 }
+
+#[test]
+fn only_a_short_catch_up_shares_the_write_of_the_first_reply() {
+    for (write_count, is_shared) in [(100, true), (300, false)] {
+        let mut driver = TestDriver::create_household();
+        driver.connect_device(1, write_count);
+        driver.run_rounds(3);
+        let input = [Message::Hello(Hello::default()), Message::BacklogEnd].into();
+        let principal = Principal { device: DeviceId(1), member: "gisela".to_owned(), role: Role::Owner };
+        driver.host.open_session(&driver.io, 0, principal, TestConnection { input, ..TestConnection::default() });
+        for _ in 0..3 {
+            let round_result = driver.host.is_round_in_flight().then_some(Ok(()));
+            driver.host.run_step(&driver.io, Input { round_result, ..Input::default() }).unwrap();
+        }
+        let connection = &driver.host.sessions.last().unwrap().connection;
+        assert_eq!((connection.log_count > 0, connection.is_flushed()), (is_shared, true), "{write_count} writes");
+    }
+}

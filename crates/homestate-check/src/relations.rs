@@ -1,4 +1,4 @@
-//! P5 and P6 for approvals, groups and dependencies. A waived decision may have been made twice, so it proves nothing.
+//! P5 and P6 for approvals, groups, dependencies and schedules. A waived decision may have been made twice, so it proves nothing.
 
 use rustc_hash::FxHashMap;
 
@@ -60,6 +60,7 @@ pub fn check_relations(household: &Household, report: &mut Report) {
         let problem = match &event.operation {
             Operation::NeedsApproval { action } => relations.check_approval(*action, report),
             Operation::DependsOn { action, dependency } => relations.check_dependency(*action, *dependency, report),
+            Operation::NotBefore { action } => relations.check_schedule(*action, event.end_ns, report),
             Operation::Group { actions } => relations.check_group(actions, report),
             _ => None,
         };
@@ -81,6 +82,12 @@ impl Relations<'_> {
         let time_ns = find_commit_time(self.records.get(&action)?)?;
         report.coverage.relation_count += 1;
         (!self.has_verdict(action, true, time_ns)).then(|| format!("action {action} committed without an approval"))
+    }
+
+    fn check_schedule(&self, action: ActionId, not_before_ns: u64, report: &mut Report) -> Option<String> {
+        let time_ns = find_commit_time(self.records.get(&action)?)?;
+        report.coverage.relation_count += 1;
+        (time_ns < not_before_ns).then(|| format!("action {action} committed before its not_before"))
     }
 
     fn check_dependency(&self, action: ActionId, dependency: ActionId, report: &mut Report) -> Option<String> {

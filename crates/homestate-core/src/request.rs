@@ -8,6 +8,7 @@ use crate::{
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "a request is moved once and never stored")]
 pub enum Request {
     Contract(model::Request),
     Membership(membership::Request),

@@ -104,6 +104,9 @@ pub struct Action {
     /// The scope of the writes, whose audience alone sees the action.
     #[uniffi(default = None)]
     pub scope: Option<String>,
+    /// Such as `2027-03-01T08:00:00Z`. The gate holds the action until then.
+    #[uniffi(default = None)]
+    pub not_before: Option<String>,
 }
 
 #[derive(uniffi::Record)]
@@ -142,6 +145,7 @@ impl Action {
             executor: self.executor.unwrap_or(Executor::Default),
             payload: parse_json_text(self.payload_json)?,
             depends_on: self.depends_on,
+            not_before: self.not_before.as_deref().map(str::parse).transpose()?,
             writes_on_success: self.writes_on_success.into_iter().map(convert_write).collect(),
             ..contract::Action::default()
         })

@@ -1,6 +1,6 @@
 //! The households of a shard that may have a pending effect, so that a new leader reads no other.
 //!
-//! An entry that writes a household's outbox adds it, which needs only the entry's keys. The leader reads the outboxes
+//! An entry that writes a household's outbox or its schedule's marker adds it, which needs only the entry's keys. The leader reads the outboxes
 //! of the listed households, and removes those that are empty with [`ShardChange::ClearOutboxes`](crate::ShardChange).
 
 use std::{cmp::Reverse, collections::BTreeMap};

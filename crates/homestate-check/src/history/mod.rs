@@ -163,6 +163,8 @@ pub enum Operation {
     /// A restore without the archive's end has lost this write now, and no full replica holds it. It may be absent if it is
     /// the cloud service's, or if its leaf has dropped it.
     WriteLost { key: String, value: Option<ValueHash>, version: Version },
+    /// The `not_before` of `action` has not come before `end_ns`.
+    NotBefore { action: ActionId },
     /// The last [`Operation::CloudRestored`] lacked the archive's end, so it may have lost what the cloud service had saved.
     ArchiveGap,
     /// The store `device` ran one [`Operation::Effect`] of `action`.

@@ -62,3 +62,15 @@ fn group_commits_whole_and_each_refusal_has_a_cause() {
     assert_eq!(check_pair(false, [Committed, Refused(DependencyFailed)], &[0]), [P6]);
     assert_eq!(check_pair(false, [cancelled(), Committed], &[]), [P5]);
 }
+
+#[test]
+fn commit_needs_its_time_first() {
+    for (is_early, expected) in [(false, &[][..]), (true, &[P5])] {
+        let mut scenario = Scenario::new();
+        let action = scenario.submit(Action::default());
+        let mut operations = [Operation::NotBefore { action }, Operation::Reply { action, state: Committed }];
+        operations.rotate_left(usize::from(is_early));
+        operations.into_iter().for_each(|operation| scenario.record(operation));
+        assert_eq!(scenario.check(), expected);
+    }
+}

@@ -196,7 +196,7 @@ pub(super) fn set_exit_code(mut output: Output, state: ActionState) -> Output {
 
 /// Returns the time in UTC, to the second.
 pub(super) fn format_time(time_ms: i64) -> String {
-    jiff::Timestamp::from_millisecond(time_ms).map_or_else(|_| format!("{time_ms} ms"), |time| format!("{time:.0}"))
+    format!("{:.0}", homestate_core::contract::Timestamp(time_ms))
 }
 
 pub(super) fn format_status(status: &ActionStatus) -> String {

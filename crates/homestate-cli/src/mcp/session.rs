@@ -489,6 +489,11 @@ impl Session {
                 "The action has not run. Only a person can approve it, with `homestate action approve` or in the \
                  console. Tell the user, and do not submit another one or split it; call sync and get_action_status later.",
             ),
+            (ActionState::Held, Some(Reason::Scheduled)) => (
+                Vec::new(),
+                "The action waits for its not_before, and is refused then if what you recalled has changed. Do not submit \
+                 another one; cancel_action stops it.",
+            ),
             (ActionState::Held, _) => {
                 (Vec::new(), "The action has not run. Do not submit another one; call get_action_status later.")
             }

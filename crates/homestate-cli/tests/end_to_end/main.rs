@@ -38,6 +38,7 @@ mod power_loss;
 mod privacy;
 mod quota;
 mod restore;
+mod schedules;
 mod scope_recovery;
 mod scopes;
 mod search;

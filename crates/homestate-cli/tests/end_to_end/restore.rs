@@ -175,8 +175,8 @@ fn owner_cannot_remove_a_lost_device_and_the_operator_ends_the_hold() {
     assert_eq!(laptop.call(&["status"])["unsynced_writes"], 0);
 }
 
-#[test]
-fn retries_of_the_cloud_service_repeat_no_webhook_and_no_write() {
+/// Returns a cluster whose webhook target lists the request ids that it receives, while the runtime lives.
+pub fn start_with_webhooks() -> (Fixture, Arc<Mutex<Vec<Value>>>, tokio::runtime::Runtime) {
     let (runtime, webhooks) = (tokio::runtime::Runtime::new().unwrap(), Arc::new(Mutex::new(Vec::new())));
     let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
     let (url, received) = (format!("http://{}/", listener.local_addr().unwrap()), webhooks.clone());
@@ -192,6 +192,12 @@ fn retries_of_the_cloud_service_repeat_no_webhook_and_no_write() {
         }
     });
     fixture.household = fixture.create_household();
+    (fixture, webhooks, runtime)
+}
+
+#[test]
+fn retries_of_the_cloud_service_repeat_no_webhook_and_no_write() {
+    let (mut fixture, webhooks, _runtime) = start_with_webhooks();
     let [phone] = fixture.join_owners(["phone"]);
     set_budget(&phone, 10_000);
     run_backup_command(&fixture, "backup");

@@ -151,7 +151,7 @@ fn private_action_is_decided_run_and_settled_and_is_hidden_from_others() {
     let duplicate = outsider.submit_action(&repeated, &[]).expect_json(REFUSED);
     assert_eq!(duplicate["reason"], "duplicate");
     assert!(duplicate["detail"].as_str().unwrap().contains("\"(private)\""), "{duplicate}");
-    assert_eq!(list_field(&outsider.call(&["action", "list"])["actions"], "request_id"), ["next", "repeated"]);
+    assert_eq!(list_field(&outsider.call(&["action", "list"])["actions"], "request_id"), ["repeated", "next"]);
     outsider.run(&["action", "status", "scarf"]).expect_error("no action");
     outsider.submit_action(&order, &[]).expect_error("not in the audience");
 

@@ -183,8 +183,8 @@ impl<'a> Evaluation<'a> {
         let terms = PolicyEvaluation::evaluate(context.transaction, principal, submission)?;
         let submitted_at_ms = context.now_ms.saturating_sub(attempt.age_ms.max(0));
         let submitted_at_ms = attempt.not_before_ms.map_or(submitted_at_ms, |bound| submitted_at_ms.max(bound));
-        let expires_at_ms =
-            input.expires_at_ms.unwrap_or(submitted_at_ms.saturating_add(terms.get_expiry_ms(submission)));
+        let start_ms = submission.extension.not_before.map_or(submitted_at_ms, |time| submitted_at_ms.max(time.0));
+        let expires_at_ms = input.expires_at_ms.unwrap_or(start_ms.saturating_add(terms.get_expiry_ms(submission)));
         let is_stored = stored.is_some();
         let record = stored.unwrap_or_else(|| {
             ActionRecord::for_arrival(
@@ -240,6 +240,10 @@ impl<'a> Evaluation<'a> {
         }
         if let Err(error) = submission.validate_total_size() {
             return refuse(Cause::new(Reason::Policy, error.to_string()));
+        }
+        if let Some(time) = submission.extension.not_before.filter(|time| context.now_ms < time.0) {
+            let cause = Cause::new(Reason::Scheduled, format!("the action is checked at {time}"));
+            return hold(cause, Condition::for_schedule(&content.principal.member, time.0)?);
         }
         if let Some(cause) = terms.violation.clone().or_else(|| find_flagged_reads(submission)) {
             return refuse(cause);

@@ -256,12 +256,11 @@ fn debit_budgets(context: &mut Context<'_>, first: &GateInput, submissions: &[&S
 
 /// Reports whether `index` has a slot for each of `entries` that it lacks.
 fn has_room<'a>(index: &HoldIndex, entries: impl Iterator<Item = (&'a ActionId, Condition)>) -> bool {
-    let conditions = entries.filter(|(id, _)| index.get_entry(id).is_none()).map(|(_, condition)| condition);
-    let (approvals, others): (Vec<_>, Vec<_>) =
-        conditions.partition(|condition| matches!(condition, Condition::Approval { .. }));
-    [approvals, others]
-        .iter()
-        .all(|kind| kind.first().is_none_or(|condition| kind.len() <= index.count_free_slots(*condition)))
+    let mut needs = BTreeMap::new();
+    for (_, condition) in entries.filter(|(id, _)| index.get_entry(id).is_none()) {
+        needs.entry(condition.get_member_limit()).or_insert((condition, 0)).1 += 1;
+    }
+    needs.into_values().all(|(condition, count)| count <= index.count_free_slots(condition))
 }
 
 fn hold_group(

@@ -16,7 +16,7 @@ use super::{
     write_record,
 };
 pub(super) use crate::model::hold_index::{Condition, IndexEntry};
-pub use crate::model::hold_index::{HoldIndex, MAX_HELD_ACTIONS, MAX_HELD_APPROVALS};
+pub use crate::model::hold_index::{HoldIndex, MAX_HELD_ACTIONS, MAX_HELD_PER_MEMBER};
 use crate::{
     Principal, Result, escrow,
     model::{hold_index::INDEX_KEY, record::select_records},
@@ -26,6 +26,9 @@ use crate::{
 };
 
 const CONTENT_PREFIX: &str = SystemKey::HeldContent.get_prefix();
+/// Written when [`HoldIndex::get_next_schedule_ms`] becomes earlier. It starts with [`outbox::OUTBOX_KEY`], so that it adds the
+/// household to its shard's index of outboxes, which a new leader reads.
+pub const SCHEDULE_MARKER_KEY: &str = "\0outbox/schedule";
 
 /// What the gate needs to decide an action without its submitter.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -59,7 +62,7 @@ impl HoldIndex {
                     let depends_on = Relations::load(context.transaction, id)?.depends_on;
                     check_dependencies(context.transaction, id.device, &depends_on)? != Readiness::Waiting
                 }
-                Condition::Submitter | Condition::Group => false,
+                Condition::Submitter | Condition::Group | Condition::Schedule { .. } => false,
             };
             due.extend((is_overdue || has_ended).then(|| (id.clone(), is_overdue)));
         }
@@ -79,13 +82,22 @@ pub fn count_free_approval_slots(view: &mut dyn ItemView, member: &str) -> Resul
 
 /// A device compares a cause with this one, because a full gate has the same reason.
 pub fn build_full_approvals_cause() -> Cause {
-    Cause::new(Reason::QueueFull, format!("a member may have {MAX_HELD_APPROVALS} actions that wait for an approval"))
+    Cause::new(Reason::QueueFull, format!("a member may have {MAX_HELD_PER_MEMBER} actions that wait for an approval"))
+}
+
+/// As [`build_full_approvals_cause`].
+pub fn build_full_schedules_cause() -> Cause {
+    Cause::new(
+        Reason::QueueFull,
+        format!("a member may have {MAX_HELD_PER_MEMBER} actions that wait for their not_before"),
+    )
 }
 
 /// The answer to an action that would wait for `condition`, for which the index has no room.
 pub(super) fn build_full_reply(context: &mut Context<'_>, cause: Cause, condition: Condition) -> Result<GateReply> {
     let cause = match condition {
         Condition::Approval { .. } => build_full_approvals_cause(),
+        Condition::Schedule { .. } => build_full_schedules_cause(),
         Condition::Dependencies | Condition::Group if cause.reason == Reason::Dependency => {
             super::build_full_gate_cause()
         }
@@ -106,6 +118,7 @@ pub(super) fn set_index_entries<'a>(
     entries: impl IntoIterator<Item = (&'a ActionId, Option<IndexEntry>)>,
 ) -> Result<()> {
     let (mut index, mut has_changed, mut has_changed_amounts) = (HoldIndex::load(context.transaction)?, false, false);
+    let previous_schedule_ms = index.get_next_schedule_ms();
     for (id, entry) in entries {
         let [held_before, holds_now] =
             [index.get_entry(id), entry].map(|entry| entry.is_some_and(|entry| entry.condition.holds_amount()));
@@ -120,7 +133,14 @@ pub(super) fn set_index_entries<'a>(
     if has_changed {
         system::write_value(context.transaction, INDEX_KEY, &index)?;
     }
+    mark_schedule(context, &index, previous_schedule_ms)?;
     if has_changed_amounts { escrow::reconcile_ledgers(context, None) } else { Ok(()) }
+}
+
+/// Tells the server of the next schedule of `index`, unless it activates the household by then, at `known_ms`.
+fn mark_schedule(context: &mut Context<'_>, index: &HoldIndex, known_ms: Option<i64>) -> Result<()> {
+    let next_ms = index.get_next_schedule_ms().filter(|next_ms| known_ms.is_none_or(|known_ms| *next_ms < known_ms));
+    next_ms.map_or(Ok(()), |next_ms| system::write_value(context.transaction, SCHEDULE_MARKER_KEY, &next_ms))
 }
 
 /// Makes the gate evaluate the actions that wait for an approval again, because the policy or a verdict may have changed.
@@ -149,6 +169,7 @@ pub(super) fn store_cause(
 pub(super) fn index_orphaned_holds(context: &mut Context<'_>) -> Result<()> {
     mark_approvals_due(context)?;
     let mut index = HoldIndex::load(context.transaction)?;
+    mark_schedule(context, &index, None)?;
     let is_orphan = |id: &ActionId| index.get_entry(id).is_none_or(|entry| entry.condition == Condition::Submitter);
     let orphans = select_records(context.transaction, |id, record| record.is_held() && is_orphan(id))?;
     if orphans.is_empty() {

@@ -60,6 +60,10 @@ pub fn evaluate_locally(
 ) -> Result<LocalDecision> {
     let terms = PolicyEvaluation::evaluate(view, context.principal, submission)?;
     let hold = |cause| Ok(LocalDecision::Hold { cause, expiry_ms: terms.get_expiry_ms(submission) });
+    if submission.extension.not_before.is_some_and(|time| context.latest_cloud_ms.is_none_or(|now_ms| now_ms < time.0))
+    {
+        return hold(Cause::new(Reason::Scheduled, UNSENT_DETAIL));
+    }
     // This copy of the policy or the grant may be outdated, so a reachable gate has the last word.
     // After a restore, the gate may already have committed the action.
     // Only the gate decides a group, so that all its actions get the same decision.
@@ -151,6 +155,8 @@ fn find_gate_requirement(terms: &PolicyEvaluation, submission: &Submission) -> O
         Some("a group forces the gate")
     } else if terms.needs_approval(submission) {
         Some("an approval forces the gate")
+    } else if submission.extension.not_before.is_some() {
+        Some("not_before forces the gate")
     } else if submission.idempotency_key.is_some() {
         Some("idempotency_key forces the gate")
     } else if !submission.fresh_from.is_empty() || !terms.policy.fresh_from.is_empty() {

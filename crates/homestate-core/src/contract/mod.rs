@@ -43,8 +43,9 @@ pub use self::{
     gate::has_outdated_executor,
     group::build_group_failure,
     hold::{
-        HoldIndex, MAX_HELD_ACTIONS, MAX_HELD_APPROVALS, build_full_approvals_cause, build_missing_content_cause,
-        count_free_approval_slots, count_free_hold_slots, get_held_submission,
+        HoldIndex, MAX_HELD_ACTIONS, MAX_HELD_PER_MEMBER, SCHEDULE_MARKER_KEY, build_full_approvals_cause,
+        build_full_schedules_cause, build_missing_content_cause, count_free_approval_slots, count_free_hold_slots,
+        get_held_submission,
     },
     listing::query_actions,
     local::{
@@ -83,8 +84,8 @@ pub use crate::model::{
     GroupStatus, Hold, JsonText, KeyChange, KindPolicy, MAX_GROUP_ACTIONS, MAX_NAMED_CHANGES, MAX_OVERWRITES,
     MAX_RESULT_BYTES, OVERWRITES_PREFIX, OnUnavailable, Outbox, OutboxEntry, Outcome, Overwrites, POLICY_KEY,
     PendingApproval, Permit, Policy, Predecessors, Process, Reason, RecordDetails, Relations, RepeatedTransaction,
-    Report, Request, Response, Spend, StoredPolicy, Submission, SummaryPass, Transition, Verdict, WriteId, Writers,
-    apply_transition, check_write_permission, get_kind_policy, get_lost_commit, get_policy, get_record,
+    Report, Request, Response, Spend, StoredPolicy, Submission, SummaryPass, Timestamp, Transition, Verdict, WriteId,
+    Writers, apply_transition, check_write_permission, get_kind_policy, get_lost_commit, get_policy, get_record,
     get_record_or_hold, get_record_position, has_lost_fingerprint, is_same_content, list_actions, list_policies,
     list_unrefused_actions, record_lost_commits, resolve_action, validate_group_size, write_record,
 };

@@ -55,6 +55,7 @@ impl Action {
             extension: Extension {
                 relations: Relations { depends_on: self.depends_on.clone(), group: self.group.as_deref().cloned() },
                 writes_on_success: prepare_writes(view, device, &self.writes_on_success, &self.reads)?,
+                not_before: self.not_before,
                 expects_approval: policy.is_some_and(|policy| policy.needs_approval(self.spend.as_ref())),
             },
         };

@@ -81,7 +81,9 @@ impl GateReply {
             Self::Decided { record, .. } | Self::Held { record, .. } => {
                 Ok(Response::Status(record.get_status(id).into()))
             }
-            Self::Full { cause, .. } if cause == hold::build_full_approvals_cause() => {
+            Self::Full { cause, .. }
+                if cause == hold::build_full_approvals_cause() || cause == hold::build_full_schedules_cause() =>
+            {
                 Err(Error::InvalidInput(cause.detail))
             }
             Self::Full { cause, .. } => Err(Error::InvalidInput(format!(

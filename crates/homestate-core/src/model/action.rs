@@ -6,7 +6,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use super::{ActionWrite, Extension, GroupMembership, JsonText};
+use super::{ActionWrite, Extension, GroupMembership, JsonText, Timestamp};
 use crate::{
     Cursor, DeviceId, Error, Result,
     delegation::Delegation,
@@ -131,6 +131,9 @@ pub struct Action {
     /// As `writes`, applied with the outcome `succeeded`.
     #[serde(default)]
     pub writes_on_success: Vec<ActionWrite>,
+    /// The gate holds the action until this time, and checks it then. Its expiry counts from then.
+    #[serde(default)]
+    pub not_before: Option<Timestamp>,
     /// The scope of the writes, whose audience alone sees the action. By default the default scope.
     #[serde(default)]
     pub scope: Option<String>,
@@ -158,6 +161,7 @@ impl Default for Action {
             payload: None,
             depends_on: Vec::new(),
             writes_on_success: Vec::new(),
+            not_before: None,
             scope: None,
             group: None,
         }
@@ -202,6 +206,11 @@ impl Submission {
     /// As [`Action::iter_writes`].
     pub fn iter_writes(&self) -> impl Iterator<Item = &PreparedWrite> + Clone {
         self.writes.iter().chain(&self.extension.writes_on_success)
+    }
+
+    /// Reports whether the gate will hold the action for long, and so commit it with no permit.
+    pub fn expects_long_hold(&self) -> bool {
+        self.extension.expects_approval || self.extension.not_before.is_some()
     }
 
     pub fn get_group(&self) -> Option<&GroupMembership> {

@@ -7,7 +7,7 @@ use std::fmt;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use super::{GroupMembership, Submission, validate_stored_name};
+use super::{GroupMembership, Submission, Timestamp, validate_stored_name};
 use crate::{Error, item::PreparedWrite, limits::validate_count};
 
 const MAX_DEPENDENCIES: usize = 100;
@@ -18,6 +18,7 @@ pub struct Extension {
     pub writes_on_success: Vec<PreparedWrite>,
     /// The submitter expects an approval, so it sends the payload, and does not wait for an effect handler.
     pub expects_approval: bool,
+    pub not_before: Option<Timestamp>,
 }
 
 /// The other actions of the same submitter on which an action's decision and effect depend.

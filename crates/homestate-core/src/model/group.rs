@@ -40,18 +40,19 @@ pub struct GroupStatus {
 }
 
 impl ActionGroup {
-    /// Validates the group, and returns its actions with their [`Action::group`].
+    /// Validates the group, and returns its actions with their [`Action::group`] and the latest [`Action::not_before`].
     pub fn into_actions(self) -> Result<Vec<Action>> {
         let Self { group_id, mut actions } = self;
         let request_ids = actions.iter().map(|action| action.request_id.clone()).collect();
         let group = Arc::new(GroupMembership { group_id, request_ids });
         group.validate()?;
+        let not_before = actions.iter().filter_map(|action| action.not_before).max();
         for action in &mut actions {
             let problem = match action.consistency {
                 Some(class) if class != Consistency::Gated => format!("asks for consistency {class}, not gated"),
                 _ if action.on_unavailable == OnUnavailable::Refuse => "has on_unavailable refuse, not hold".to_owned(),
                 _ => {
-                    action.group = Some(group.clone());
+                    (action.group, action.not_before) = (Some(group.clone()), not_before);
                     continue;
                 }
             };

@@ -14,8 +14,8 @@ use crate::{
 pub(crate) const INDEX_KEY: &str = SystemKey::Holds.get_key();
 /// Of each household. A device keeps its further actions until there is room.
 pub const MAX_HELD_ACTIONS: usize = 256;
-/// Of each member, beside those of the household. A full group fits.
-pub const MAX_HELD_APPROVALS: usize = super::MAX_GROUP_ACTIONS;
+/// Of each member's approvals, and of its schedules, beside the held actions of the household. A full group fits.
+pub const MAX_HELD_PER_MEMBER: usize = super::MAX_GROUP_ACTIONS;
 
 /// What a held action waits for. Stored by index: append only.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +46,19 @@ pub(crate) enum Condition {
     Dependencies,
     /// Only its expiry. The entry of another action of its group has the condition.
     Group,
+    /// The action's `not_before`.
+    Schedule {
+        /// As for [`Self::Approval`].
+        member_hash: ContentHash,
+        not_before_ms: i64,
+    },
+}
+
+/// The limit of [`MAX_HELD_PER_MEMBER`] against which an entry counts.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum MemberLimit {
+    Approvals(ContentHash),
+    Schedules(ContentHash),
 }
 
 impl Condition {
@@ -55,6 +68,10 @@ impl Condition {
 
     pub fn for_approval(member: &str) -> Result<Self> {
         Ok(Self::Approval { member_hash: compute_hash(&member)?, is_due: false })
+    }
+
+    pub fn for_schedule(member: &str, not_before_ms: i64) -> Result<Self> {
+        Ok(Self::Schedule { member_hash: compute_hash(&member)?, not_before_ms })
     }
 
     /// Returns whether that changed the condition.
@@ -67,13 +84,18 @@ impl Condition {
         if let Self::Recall { deadline_ms } = self { Some(deadline_ms.abs_diff(now_ms)) } else { None }
     }
 
-    fn get_member_hash(self) -> Option<ContentHash> {
-        if let Self::Approval { member_hash, .. } = self { Some(member_hash) } else { None }
+    /// Returns `None` for an entry that counts against the household's limit.
+    pub fn get_member_limit(self) -> Option<MemberLimit> {
+        match self {
+            Self::Approval { member_hash, .. } => Some(MemberLimit::Approvals(member_hash)),
+            Self::Schedule { member_hash, .. } => Some(MemberLimit::Schedules(member_hash)),
+            _ => None,
+        }
     }
 
     /// Reports whether the ledger keeps the action's amount free although it has no reservation.
     pub fn holds_amount(self) -> bool {
-        !matches!(self, Self::Suspension { .. } | Self::Recall { .. } | Self::Submitter)
+        !matches!(self, Self::Suspension { .. } | Self::Recall { .. } | Self::Submitter | Self::Schedule { .. })
     }
 }
 
@@ -87,7 +109,9 @@ impl IndexEntry {
     pub fn get_deadline_ms(&self) -> Option<i64> {
         match self.condition {
             Condition::Suspension { .. } => None,
-            Condition::Recall { deadline_ms } => Some(deadline_ms.min(self.expires_at_ms)),
+            Condition::Recall { deadline_ms } | Condition::Schedule { not_before_ms: deadline_ms, .. } => {
+                Some(deadline_ms.min(self.expires_at_ms))
+            }
             _ => Some(self.expires_at_ms),
         }
     }
@@ -133,18 +157,27 @@ impl HoldIndex {
         self.count_free_slots(Condition::Submitter) > 0 || self.get_entry(id).is_some()
     }
 
-    /// Returns how many more entries may have `condition`. An entry that has become an approval beyond its member's
-    /// limit keeps its slot of the household.
+    /// Returns how many more entries may have `condition`. An entry that has become an approval or a schedule beyond its
+    /// member's limit keeps its slot of the household.
     pub(crate) fn count_free_slots(&self, condition: Condition) -> usize {
-        let mut approval_counts = BTreeMap::<ContentHash, usize>::new();
-        for member_hash in self.0.iter().filter_map(|(_, entry)| entry.condition.get_member_hash()) {
-            let count = approval_counts.entry(member_hash).or_default();
-            *count = MAX_HELD_APPROVALS.min(*count + 1);
+        let mut counts = BTreeMap::<MemberLimit, usize>::new();
+        for limit in self.0.iter().filter_map(|(_, entry)| entry.condition.get_member_limit()) {
+            let count = counts.entry(limit).or_default();
+            *count = MAX_HELD_PER_MEMBER.min(*count + 1);
         }
-        match condition.get_member_hash() {
-            Some(member_hash) => MAX_HELD_APPROVALS - approval_counts.get(&member_hash).unwrap_or(&0),
-            None => MAX_HELD_ACTIONS.saturating_sub(self.0.len() - approval_counts.values().sum::<usize>()),
+        match condition.get_member_limit() {
+            Some(limit) => MAX_HELD_PER_MEMBER - counts.get(&limit).unwrap_or(&0),
+            None => MAX_HELD_ACTIONS.saturating_sub(self.0.len() - counts.values().sum::<usize>()),
         }
+    }
+
+    /// Returns the earliest `not_before`, at which the server must activate the household.
+    pub fn get_next_schedule_ms(&self) -> Option<i64> {
+        let get_time_ms = |(_, entry): &(ActionId, IndexEntry)| match entry.condition {
+            Condition::Schedule { not_before_ms, .. } => Some(not_before_ms),
+            _ => None,
+        };
+        self.0.iter().filter_map(get_time_ms).min()
     }
 
     /// Returns when an entry is next due even if the log does not change.

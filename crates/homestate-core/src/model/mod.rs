@@ -25,6 +25,7 @@ pub(crate) mod predecessors;
 pub(crate) mod record;
 pub(crate) mod status;
 pub(crate) mod summary;
+mod timestamp;
 pub(crate) mod trail;
 pub(crate) mod version_1;
 mod version_2;
@@ -56,6 +57,7 @@ pub use self::{
     },
     status::{ActionState, ActionStatus, KeyChange, Outcome, Reason},
     summary::SummaryPass,
+    timestamp::Timestamp,
     trail::RecordDetails,
     version_1::ActionRecordV1,
     write::{RepeatedTransaction, WriteId},

@@ -74,6 +74,8 @@ pub enum Reason {
     DependencyFailed,
     /// Refused: another action of its group was refused. Committed: an earlier effect of its group has not succeeded.
     GroupFailed,
+    /// Held: waits for its `not_before`.
+    Scheduled,
 }
 
 /// What became of a committed action's effect. A later variant wins a merge.

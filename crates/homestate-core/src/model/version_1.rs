@@ -30,6 +30,7 @@ pub(crate) fn hash_action(action: &Action) -> Result<ContentHash> {
         payload,
         depends_on,
         writes_on_success,
+        not_before,
         // The stored request id has it.
         scope: _,
         group,
@@ -41,6 +42,9 @@ pub(crate) fn hash_action(action: &Action) -> Result<ContentHash> {
     ))?;
     if !depends_on.is_empty() || !writes_on_success.is_empty() || group.is_some() {
         rounded_hash = compute_hash(&(rounded_hash, depends_on, writes_on_success, group.as_deref()))?;
+    }
+    if let Some(not_before) = not_before {
+        rounded_hash = compute_hash(&(rounded_hash, not_before))?;
     }
     refine_hash(rounded_hash, payload.as_ref())
 }

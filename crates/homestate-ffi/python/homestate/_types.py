@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
+from datetime import datetime
 from typing import Any, NamedTuple
 
 from ._errors import ConflictError, InternalError
@@ -139,6 +140,7 @@ class Action:
     depends_on: Sequence[str] = ()
     writes_on_success: Mapping[str, Value | None] = field(default_factory=dict)
     scope: str | None = None
+    not_before: datetime | str | None = None
 
 
 def _convert_writes(writes: Mapping[str, Value | None]) -> list[ffi.ActionWrite]:
@@ -163,4 +165,5 @@ def convert_action(action: Action) -> ffi.Action:
         depends_on=list(action.depends_on),
         writes_on_success=_convert_writes(action.writes_on_success),
         scope=action.scope,
+        not_before=action.not_before.isoformat() if isinstance(action.not_before, datetime) else action.not_before,
     )

@@ -1,5 +1,7 @@
 """Approvals, groups and sequences."""
 
+from datetime import datetime, timezone
+
 import pytest
 
 import homestate
@@ -59,3 +61,10 @@ def test_set_budget_sets_keeps_and_removes_the_parent_and_the_member(laptop: hom
     assert set_allowance("weekly", "cloud") == ("weekly", "cloud")
     assert set_allowance(None, None) == ("weekly", "cloud")
     assert set_allowance("", "") == (None, None)
+
+
+def test_not_before_needs_a_time_zone_and_holds_the_action(laptop: homestate.Device) -> None:
+    with pytest.raises(homestate.InvalidInputError, match="offset"):
+        laptop.submit_action(Action("taxi", "book", not_before="2100-01-01T08:00:00"))
+    status = laptop.submit_action(Action("taxi", "book", not_before=datetime(2100, 1, 1, tzinfo=timezone.utc)))
+    assert (status.reason, status.detail) == ("scheduled", "the action is checked at 2100-01-01T00:00:00Z")

@@ -8,6 +8,7 @@ mod driver;
 pub mod host;
 mod node_io;
 mod query_locks;
+pub(crate) mod wakeups;
 
 use std::{
     collections::BTreeMap,
@@ -77,6 +78,7 @@ struct LedShard {
 pub(crate) struct Households {
     shards: Mutex<FxHashMap<ShardId, LedShard>>,
     pub query_locks: query_locks::QueryLocks,
+    pub wakeups: wakeups::Wakeups,
 }
 
 impl Households {

@@ -1,4 +1,4 @@
-//! Tells the dispatcher of a node which households may have pending effects.
+//! Tells the dispatcher of a node which households may have pending effects or scheduled actions.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -8,7 +8,7 @@ use homestate_consensus::{Priority, ShardId};
 use homestate_core::{
     HouseholdId, Principal, Role,
     batch::find_entries,
-    contract::{self, OUTBOX_KEY},
+    contract::{self, HoldIndex, OUTBOX_KEY, SCHEDULE_MARKER_KEY},
     record::Append,
     request::{Request, Response},
 };
@@ -16,7 +16,7 @@ use homestate_storage::{OutboxCandidates, ShardChange};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{OutboxAuthority, Target};
-use crate::{Node, archive::LeaseExpiry, state_machine::Entry};
+use crate::{Node, archive::LeaseExpiry, household::wakeups::activate_households, state_machine::Entry};
 
 /// A new leader reads the outboxes that were written within about this time, apart from those with pending effects.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
@@ -104,12 +104,20 @@ fn dispatch_effects(node: &Arc<Node>, household: HouseholdId) {
 
 /// Called with each entry that the leader proposes. The dispatcher's requests are evaluated after it.
 pub(crate) fn observe_append(node: &Arc<Node>, household: HouseholdId, append: &Append) {
-    let mut batches =
-        append.records.iter().map(|record| &record.batch).filter(|batch| batch.keys.may_contain(OUTBOX_KEY));
-    if batches
-        .any(|batch| find_entries(&batch.versions, &batch.keys, |key| key == OUTBOX_KEY.as_bytes()).next().is_some())
-    {
-        dispatch_effects(node, household);
+    let has_write = |expected: &str| {
+        let batches = append.records.iter().map(|record| &record.batch);
+        batches
+            .filter(|batch| batch.keys.may_contain(expected))
+            .any(|batch| find_entries(&batch.versions, &batch.keys, |key| key == expected.as_bytes()).next().is_some())
+    };
+    // It is a prefix of both keys, so most entries need only this search.
+    if append.records.iter().any(|record| record.batch.keys.may_contain(OUTBOX_KEY)) {
+        if has_write(OUTBOX_KEY) {
+            dispatch_effects(node, household);
+        }
+        if has_write(SCHEDULE_MARKER_KEY) {
+            node.households.wakeups.add_household(household, i64::MIN);
+        }
     }
 }
 
@@ -131,6 +139,7 @@ pub(crate) fn observe_activation(node: &Arc<Node>, household: HouseholdId) {
 pub(crate) async fn sweep_shards(node: Arc<Node>) {
     let (mut led_shards, mut maps) = (node.consensus.watch_led_shards(), node.consensus.watch_cluster_map());
     let mut sweeps = BTreeMap::new();
+    let _wakeups = AbortOnDropHandle::new(tokio::spawn(activate_households(node.clone())));
     loop {
         if is_outbox_paused(&node) {
             node.outbox.targets.values().for_each(Target::end_suspension);
@@ -150,15 +159,25 @@ pub(crate) async fn sweep_shards(node: Arc<Node>) {
 /// Finds the effects that an earlier leader left, and from then on removes the empty outboxes from the shard's index. A
 /// pause does not stop it: the effects' tasks wait, so a resume finds them ready.
 async fn sweep_shard(node: Arc<Node>, shard: ShardId, term: u64) {
-    let mut is_dispatching = node.outbox.has_targets();
+    let (mut is_first_sweep, wakeups) = (true, &node.households.wakeups);
     loop {
         let (OutboxCandidates { index, households }, mut cleared) =
             (node.storage.list_outbox_candidates(shard), Vec::new());
         for (household, is_unindexed) in households {
-            let stored = read_outbox(&node, household);
+            if !is_first_sweep && wakeups.has_household(household) {
+                continue;
+            }
+            let stored = read_pending_work(&node, household);
+            let next_ms = stored.as_ref().ok().and_then(|stored| stored.as_ref()?.1);
+            next_ms.into_iter().for_each(|next_ms| wakeups.add_household(household, next_ms));
+            let stored = stored.map(|stored| stored.map(|(outbox, _)| outbox));
             if stored.as_ref().is_ok_and(|stored| stored.as_ref().is_some_and(contract::Outbox::is_empty)) {
-                cleared.push(household);
-            } else if is_dispatching && let Some(stored) = stored.transpose() {
+                // It stays in the index until its last schedule, for the next leader.
+                cleared.extend(next_ms.is_none().then_some(household));
+            } else if is_first_sweep
+                && node.outbox.has_targets()
+                && let Some(stored) = stored.transpose()
+            {
                 node.outbox.dispatch_stored_effects(Arc::new(NodeAuthority(node.clone())), household, stored);
             }
             match is_unindexed {
@@ -172,18 +191,19 @@ async fn sweep_shard(node: Arc<Node>, shard: ShardId, term: u64) {
                 tracing::debug!(shard, %error, "the next sweep clears the empty outboxes");
             }
         }
-        is_dispatching = false;
+        is_first_sweep = false;
         tokio::time::sleep(SWEEP_INTERVAL).await;
     }
 }
 
-/// Returns `None` while a restore hides the household. A household that does not exist has an empty outbox.
-fn read_outbox(node: &Node, household: HouseholdId) -> Result<Option<contract::Outbox>> {
+/// Returns the outbox and the next schedule, or `None` while a restore hides the household. One that does not exist has neither.
+fn read_pending_work(node: &Node, household: HouseholdId) -> Result<Option<(contract::Outbox, Option<i64>)>> {
     if node.storage.has_partial_restore(household) {
         return Ok(None);
     }
-    let Some(handle) = node.storage.get_household(household) else { return Ok(Some(contract::Outbox::new())) };
-    Ok(Some(contract::get_outbox(&mut handle.lock()?)?))
+    let Some(handle) = node.storage.get_household(household) else { return Ok(Some(Default::default())) };
+    let mut log = handle.lock()?;
+    Ok(Some((contract::get_outbox(&mut log)?, HoldIndex::load(&mut log)?.get_next_schedule_ms())))
 }
 
 /// Also true while this node's webhook targets are not the cluster's, so that it neither sends nor ends an effect.

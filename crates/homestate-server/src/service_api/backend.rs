@@ -138,12 +138,14 @@ impl HouseholdBackend {
         for action in request.group.actions.iter().filter(|_| !request.overwrite) {
             self.check_overwrites(action, &request.session_reads).await?;
         }
-        let GroupStatus { group_id, actions, .. } =
-            match self.send_to_gate(contract::Request::SubmitGroup(request.group)).await? {
-                contract::Response::Group(status) if status.state != ActionState::Held => return Ok(status),
-                contract::Response::Group(status) => status,
-                other => return Err(NodeError::from_unexpected(request::Response::Contract(other)).into()),
-            };
+        let GroupStatus { group_id, actions, .. } = match self
+            .send_to_gate(contract::Request::SubmitGroup(request.group))
+            .await?
+        {
+            contract::Response::Group(status) if !status.actions.iter().any(may_be_decided_soon) => return Ok(status),
+            contract::Response::Group(status) => status,
+            other => return Err(NodeError::from_unexpected(request::Response::Contract(other)).into()),
+        };
         // The gate has the content, so the wait needs no memory.
         self.reservation.shrink_to(0);
         self.wait_for_decision(&actions[0].request_id, None, deadline).await?;
@@ -179,7 +181,7 @@ impl HouseholdBackend {
         }
         let action = request.action;
         let status = self.submit_contract_request(contract::Request::SubmitAction(action.clone())).await?;
-        if status.state != ActionState::Held {
+        if !may_be_decided_soon(&status) {
             return Ok(status);
         }
         self.wait_for_decision(&action.request_id, Some(&action.list_content_hashes()?), deadline).await
@@ -287,6 +289,10 @@ impl HouseholdBackend {
     }
 }
 
+fn may_be_decided_soon(status: &ActionStatus) -> bool {
+    status.state == ActionState::Held && status.reason != Some(Reason::Scheduled)
+}
+
 /// Logs an error that names a file or a backup location, and removes those from its message.
 pub(crate) fn redact_paths(mut error: Error) -> Error {
     let is_path = |word: &str| word.starts_with('/') || word.contains("://");
@@ -380,6 +386,10 @@ fn explain_action(view: &mut dyn ItemView, action: &Action, principal: &Principa
         contract::get_kind_policy(view, &action.kind)?.is_some_and(|terms| terms.needs_approval(action.spend.as_ref()));
     let (state, cause) = match contract::find_refusal(view, principal, &submission)? {
         Some(cause) => (ActionState::Refused, cause),
+        None if action.not_before.is_some() => (
+            ActionState::Held,
+            Cause::new(Reason::Scheduled, "it would be allowed now, and be checked at its not_before"),
+        ),
         None if needs_approval => {
             (ActionState::Held, Cause::new(Reason::NeedsApproval, "it would wait for an approver"))
         }

@@ -76,7 +76,12 @@ impl Household {
         let store = &device.store;
         let is_refused =
             |request_id: &str| store.get_action_status(request_id).is_ok_and(|status| status.state == Refused);
-        device.submitted.retain(|(action, _)| !is_refused(&action.request_id));
+        // It does repeat a dependency, because `depends_on` names only actions that the store knows.
+        let dependencies =
+            BTreeSet::from_iter(device.submitted.iter().flat_map(|(action, _)| action.depends_on.clone()));
+        device
+            .submitted
+            .retain(|(action, _)| dependencies.contains(&action.request_id) || !is_refused(&action.request_id));
         device.salvage_store(random.random(), |bytes| damage_bytes(bytes, random))?;
         self.damaged_writes.add_damage(device.history_index, pending_writes, seen_versions, &device.store)?;
         device.damage.add_damage(contents, &device.store)

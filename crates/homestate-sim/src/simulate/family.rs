@@ -1,4 +1,4 @@
-//! The workload of the kind `family`: groups, sequences, approvals and an allowance, beside the ordinary operations.
+//! The workload of the kind `family`: groups, sequences, approvals, schedules and an allowance, beside the ordinary operations.
 //!
 //! The actions of one group or sequence all read and write one key that the history omits. So the checker reports a
 //! refusal for each other's writes as unjustified.
@@ -8,7 +8,7 @@ use homestate::{
     DeviceId, Store,
     action::{
         Action, ActionGroup, ActionId, ActionState, ActionStatus, ActionWrite, Executor, KindPolicy, Outcome, Policy,
-        Reason, Spend, Verdict,
+        Reason, Spend, Timestamp, Verdict,
     },
 };
 use homestate_check::history::{self, DeviceIndex, Operation};
@@ -37,6 +37,8 @@ pub const ALLOWANCE: &str = "youth";
 pub struct Family {
     actions: Vec<(history::ActionId, DeviceId)>,
     have_orphans_expired: bool,
+    /// The actions whose `not_before` has not come, each with the time of its submission.
+    schedules: Vec<(history::ActionId, u64, Timestamp)>,
 }
 
 pub fn add_approval_rule(policy: &mut Policy) {
@@ -59,7 +61,11 @@ fn find_status(store: &Store, id: &ActionId) -> Result<Option<ActionStatus>> {
 }
 
 impl Client<'_> {
-    fn plan_related_action(&mut self, shared_key: &str) -> Result<(Action, history::Action)> {
+    fn plan_related_action(
+        &mut self,
+        shared_key: &str,
+        not_before: Option<Timestamp>,
+    ) -> Result<(Action, history::Action)> {
         let (id, expects_refusal) = (self.workload.generate_id(), self.random.random_bool(0.08));
         let kind = choose(self.random, &["book", "book", APPROVAL_KIND]);
         let build_write = |key| vec![ActionWrite { key, value: Some(id.to_string().into()) }];
@@ -69,6 +75,7 @@ impl Client<'_> {
             writes_on_success: build_write(build_success_key(id)),
             executor: choose(self.random, &[Executor::Device, Executor::Device, Executor::Cloud, Executor::None]),
             expires_in_s: Some(if expects_refusal && self.random.random() { 2 } else { ACTION_EXPIRY_S }),
+            not_before,
             ..Action::new(id.to_string(), kind)
         };
         let (device, has_executor) = (self.device.history_index, action.executor != Executor::None);
@@ -95,11 +102,11 @@ impl Client<'_> {
     }
 
     /// Submits a group or a sequence, and returns the ids of its actions.
-    fn submit_related_actions(&mut self) -> Result<Vec<history::ActionId>> {
+    fn submit_related_actions(&mut self, not_before: Option<Timestamp>) -> Result<Vec<history::ActionId>> {
         self.device.revision += 1;
         let group_id = self.workload.generate_id().to_string();
         let shared_key = format!("{PROTECTED_PREFIX}trip/{group_id}");
-        let plans = (0..self.random.random_range(1..5)).map(|_| self.plan_related_action(&shared_key));
+        let plans = (0..self.random.random_range(1..5)).map(|_| self.plan_related_action(&shared_key, not_before));
         let (mut actions, descriptions): (Vec<_>, Vec<_>) = plans.collect::<Result<_>>()?;
         let ids = Vec::from_iter(descriptions.iter().map(|description| description.id));
         if self.random.random() {
@@ -131,10 +138,23 @@ impl Household {
         index: usize,
         fresh_device: Option<(DeviceId, Option<DeviceIndex>)>,
     ) -> Result<()> {
-        let (device, ids) =
-            (self.devices[index].get_id(), self.build_client(cloud, index, fresh_device).submit_related_actions()?);
-        self.family.actions.extend(ids.into_iter().map(|id| (id, device)));
+        let delay_ms = self.random.random_bool(0.3).then(|| self.random.random_range(-500..5000));
+        let (not_before, start_ns) =
+            (delay_ms.map(|delay_ms| Timestamp(cloud.get_wall_time_ms() + delay_ms)), self.history.read_clock_ns());
+        let device = self.devices[index].get_id();
+        for id in self.build_client(cloud, index, fresh_device).submit_related_actions(not_before)? {
+            self.family.actions.push((id, device));
+            self.family.schedules.extend(not_before.map(|time| (id, start_ns, time)));
+        }
         Ok(())
+    }
+
+    /// Call it before a step that ends at the wall time `end_ms`. No server's clock is ahead of that.
+    pub(super) fn record_due_schedules(&mut self, end_ms: i64) {
+        for (action, start_ns, _) in self.family.schedules.extract_if(.., |(_, _, time)| time.0 <= end_ms) {
+            self.history.count_event("gate.schedule");
+            self.history.record_since(start_ns, Operation::NotBefore { action });
+        }
     }
 
     /// A person answers the approvals that one device shows, and reports what became of its `unknown` effects.

@@ -65,7 +65,7 @@ pub enum Kind {
     Leaves,
     /// A restore of the cluster lacks the last uploads of the archive, and with them the cursors of leaves. It needs `restore-cycle`.
     ArchiveGap,
-    /// Devices also submit groups, sequences and actions that need an approval, with `writes_on_success`. No seed draws it.
+    /// Devices also submit groups, sequences, schedules and actions that need an approval, with `writes_on_success`. No seed draws it.
     Family,
     /// Half of the devices write and submit actions in private scopes, and the others must not learn of it. One seed in
     /// 16 runs a second time with it.

@@ -29,6 +29,7 @@ struct TrackedAction {
     amount: u64,
     refund: Option<Refund>,
     executor: Executor,
+    not_before_ms: Option<i64>,
     expires_at_ms: i64,
     /// Since the submission.
     time_lag: TimeLag,
@@ -92,7 +93,9 @@ impl OutcomeChecker {
             amount: action.spend.as_ref().map_or(0, |spend| spend.amount),
             refund: None,
             executor: action.executor,
-            expires_at_ms: self.now_ms + 1_000 * action.expires_in_s.expect("the workload sets it") as i64,
+            not_before_ms: action.not_before.map(|time| time.0),
+            expires_at_ms: action.not_before.map_or(self.now_ms, |time| self.now_ms.max(time.0))
+                + 1_000 * action.expires_in_s.expect("the workload sets it") as i64,
             time_lag: TimeLag::default(),
             has_lost_void_outcome: false,
             has_lost_credit: false,
@@ -312,7 +315,9 @@ impl OutcomeChecker {
         self.record_write_versions(status);
         let action = self.actions.get_mut(&parse_action_id(&status.request_id)).context("no device submitted it")?;
         action.has_group_failure |= (status.reason, status.decided_at_ms) == (Some(Reason::GroupFailed), None);
+        let is_early = status.decided_at_ms < action.not_before_ms;
         let is_valid = match (status.state, status.reason) {
+            (_, reason) if is_early && !matches!(reason, Some(Reason::Cancelled | Reason::GroupFailed)) => false,
             (ActionState::Committed, _) => action.had_link || status.decided_at_ms <= Some(action.expires_at_ms),
             (_, Some(Reason::Expired)) => {
                 self.now_ms + action.time_lag.get_allowed_earliness_ms() >= action.expires_at_ms

@@ -72,6 +72,8 @@ impl Scenario {
     }
 
     pub(super) fn run_step(&mut self, duration_ms: u64) -> Result<()> {
+        let end_ms = self.cloud.get_wall_time_ms() + duration_ms as i64;
+        self.households.iter_mut().for_each(|household| household.record_due_schedules(end_ms));
         self.cloud.run_step(duration_ms)?;
         self.households.iter_mut().try_for_each(|household| household.run_step(&mut self.cloud, duration_ms))
     }

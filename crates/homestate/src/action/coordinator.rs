@@ -517,9 +517,9 @@ impl<'a> Step<'a, '_> {
                 && self.handler.is_some_and(|handler| handler.can_handle(request_id, kind)))
     }
 
-    /// As [`Self::can_execute`]. An action that needs an approval is sent without a handler, since it commits with no permit.
+    /// As [`Self::can_execute`]. An action that waits for an approval or a time is sent without a handler.
     pub fn can_send(&self, submission: &Submission) -> bool {
-        submission.extension.expects_approval || self.can_execute(submission)
+        submission.expects_long_hold() || self.can_execute(submission)
     }
 
     /// Reports whether this process may ask the gate to commit the action of `entry`, or for its permit.

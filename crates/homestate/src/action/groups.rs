@@ -46,7 +46,9 @@ impl Store {
                 match entry.filter(|entry| entry.is_held() && !entry.submission.extension.expects_approval) {
                     Some(entry) if needs_approval => {
                         entry.expect_approval(step.transaction)?;
-                        set_hold_cause(step, entry, Cause::new(Reason::NeedsApproval, contract::UNSENT_DETAIL))?;
+                        if status.reason != Some(Reason::Scheduled) {
+                            set_hold_cause(step, entry, Cause::new(Reason::NeedsApproval, contract::UNSENT_DETAIL))?;
+                        }
                         entry.get_status(step.transaction)
                     }
                     _ => Ok(status),

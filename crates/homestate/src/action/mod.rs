@@ -70,7 +70,7 @@ pub use homestate_core::{
         Action, ActionAudit, ActionGroup, ActionId, ActionList, ActionQuery, ActionState, ActionStatus, ActionWrite,
         ApprovalRule, Approver, AuditedRead, Consistency, ContestedCause, Effect, EffectResult, Executor, GroupStatus,
         JsonText, KeyChange, KindPolicy, OnUnavailable, Outcome, PendingApproval, Policy, Reason, Report, Spend,
-        Verdict, Writers,
+        Timestamp, Verdict, Writers,
     },
     escrow::{BudgetChange, BudgetDefinition, BudgetStatus, GuardState, HolderId, PeriodLength, ShareStatus},
 };

@@ -115,9 +115,10 @@ impl Phase {
 
     /// Whether the gate has the action, and holds it for a cause that may last.
     pub fn is_held_by_gate(&self) -> bool {
-        use Reason::{CloudRestored, Dependency, FreshFrom, NeedsApproval, QueueFull};
+        use Reason::{CloudRestored, Dependency, FreshFrom, NeedsApproval, QueueFull, Scheduled};
         let Self::Sent(Cause { reason, detail, .. }) = self else { return false };
-        matches!(reason, FreshFrom | CloudRestored | QueueFull | NeedsApproval | Dependency) && detail != UNSENT_DETAIL
+        matches!(reason, FreshFrom | CloudRestored | QueueFull | NeedsApproval | Dependency | Scheduled)
+            && detail != UNSENT_DETAIL
     }
 
     pub fn is_replicated(&self) -> bool {

@@ -225,6 +225,8 @@ impl Store {
         };
         let record = match apply_availability(step, action, &submission, decision, delay) {
             LocalDecision::Hold { cause, expiry_ms } => {
+                let delay_ms = action.not_before.map_or(0, |time| time.0.saturating_sub(step.now.wall_ms).max(0));
+                let expiry_ms = expiry_ms.saturating_add(delay_ms);
                 // Another instance of a restored store may have sent it.
                 let phase = if step.holder.is_restored { Phase::Sent(cause) } else { Phase::Unsent(cause) };
                 let (predecessors, follows_backlog) = find_predecessors(step, entries, &submission.writes)?;

@@ -8,7 +8,7 @@ use homestate::{
 };
 use homestate_core::{
     self as core,
-    contract::{self, ApprovalAnswer, MAX_HELD_APPROVALS, Request},
+    contract::{self, ApprovalAnswer, MAX_HELD_PER_MEMBER, Request},
     membership,
     request::{self, Response},
     wire::Message,
@@ -200,7 +200,7 @@ fn approvals_have_their_own_limit_for_each_member() {
         world.submit(WATCH, build_purchase(&format!("order-{index:03}"), 51));
     }
     world.connect(WATCH);
-    assert_eq!(list_approvals(&mut world, PHONE).len(), MAX_HELD_APPROVALS);
+    assert_eq!(list_approvals(&mut world, PHONE).len(), MAX_HELD_PER_MEMBER);
     assert_held(&world.get_status(WATCH, "order-100"), Reason::QueueFull);
     assert_held(&world.submit_and_sync(LAPTOP, build_purchase("own", 51)), Reason::NeedsApproval);
     let waiting = Action { fresh_from: vec![get_device_id(PHONE)], ..build_booking("trip", 1) };

@@ -32,6 +32,7 @@ mod repeated_puts;
 mod reports;
 mod restore_rules;
 mod restores;
+mod schedules;
 mod scopes;
 mod sequences;
 mod slow_links;

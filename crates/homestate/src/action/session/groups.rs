@@ -34,7 +34,7 @@ impl SendableGroups {
         let build_group = |indexes: Vec<usize>| {
             let members = || indexes.iter().map(|&index| &entries[index]);
             let can_send = members().all(|entry| step.can_execute(&entry.submission))
-                || members().any(|entry| entry.submission.extension.expects_approval);
+                || members().any(|entry| entry.submission.expects_long_hold());
             let has_expired =
                 |entry: &Entry| step.now.get_minimum_age_ms(entry.progress.submitted_at) > entry.progress.expiry_ms;
             // The cancellation refuses the group, unless it has committed.

@@ -486,6 +486,10 @@ impl ActionSession {
                 let wait = match cause.reason {
                     // The replica does not show the end of a recall.
                     Reason::EscrowRecall => self.schedule_retry(&request_id, previous_delay_ms, step.now.boot_time),
+                    // Nor does it show that the action's time has come.
+                    Reason::QueueFull if cause == contract::build_full_schedules_cause() => {
+                        self.schedule_retry(&request_id, previous_delay_ms, step.now.boot_time)
+                    }
                     Reason::CloudRestored => Wait::RestoreEnd,
                     Reason::QueueFull if cause == contract::build_full_approvals_cause() => Wait::ApprovalRoom,
                     Reason::QueueFull if cause != contract::build_full_gate_cause() => Wait::OutboxRoom,

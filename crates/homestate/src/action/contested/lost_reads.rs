@@ -13,7 +13,7 @@ use homestate_core::{
     },
     knowledge::VersionVector,
     membership::synced_position::get_synced_position,
-    restore::get_awaited_devices,
+    restore::{get_awaited_devices, get_state},
     token::{Read, ReadSet},
     view::ItemView,
 };
@@ -128,8 +128,8 @@ impl Watches {
             update_document(transaction, SEARCH_DOCUMENT, &search)?;
         }
         // A report may rewrite the record of an older commit, whose watch has ended.
-        let (start_position, min_decision_position) =
-            earlier.map_or((position, 0), |search| (search.position, position));
+        let (start_position, min_decision_position, examined_position) =
+            earlier.map_or((position, 0, 0), |search| (search.position, position, search.position));
         let (device, mut request_ids) = (transaction.get_store().get_principal().device, BTreeSet::new());
         let is_record = |key: &[u8]| key.starts_with(ACTION_PREFIX.as_bytes());
         transaction.scan_headers(start_position, &VersionVector::default(), is_record, |header, _| {
@@ -140,10 +140,14 @@ impl Watches {
             return Ok(false);
         }
         list_watches(transaction)?.iter().for_each(|(_, watch)| _ = request_ids.remove(&watch.request_id));
+        // An earlier pass has seen a commit that the gate made in this log, so its watch has ended and is not lost.
+        let restore_time_ms = get_state(transaction)?.start_time_ms;
+        let was_examined =
+            |record: &ActionRecord| record.position < examined_position && record.decided_at_ms > Some(restore_time_ms);
         let mut watches = Vec::new();
         for request_id in request_ids.into_iter().filter(|request_id| !has_reads(request_id)) {
             let record = get_record_or_hold(transaction, &ActionId::new(&request_id, device))?;
-            let record = record.filter(|record| record.position >= min_decision_position);
+            let record = record.filter(|record| record.position >= min_decision_position && !was_examined(record));
             let may_be_contested = record.is_some_and(|record| match record.decision {
                 Decision::Committed(commit) => commit.contest == ContestState::Uncontested,
                 decision => matches!(decision, Decision::Held(_)),

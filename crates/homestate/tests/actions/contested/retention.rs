@@ -159,3 +159,21 @@ fn household_without_watches_records_no_positions() {
     pass_days(&mut world, 10, &[LAPTOP, PHONE, WATCH]);
     assert_eq!(world.log.list_items("\0synced", None, 1).unwrap(), []);
 }
+
+#[test]
+fn restored_store_does_not_take_an_ended_watch_for_a_lost_one() {
+    let mut world = World::create();
+    world.sync_all();
+    let backup = world.take_backup(LAPTOP);
+    world.get_store(PHONE).put("unrelated", "concurrent").unwrap();
+    Submitter::Gated.commit(&mut world, "trip", "rule/");
+    pass_days(&mut world, 5, &[LAPTOP, PHONE, WATCH]);
+    world.reopen_device(LAPTOP, Some(&backup));
+    world.sync(LAPTOP);
+    assert_eq!(Submitter::Gated.count_watches(&mut world), 1);
+    pass_days(&mut world, 5, &[LAPTOP, PHONE, WATCH]);
+    assert_eq!(Submitter::Gated.count_watches(&mut world), 0);
+    world.get_store(LAPTOP).report_outcome("trip", homestate::action::Outcome::Succeeded.into()).unwrap();
+    (0..2).for_each(|_| world.sync_all());
+    assert!(!world.get_status(LAPTOP, "trip").contested);
+}

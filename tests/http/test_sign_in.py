@@ -272,6 +272,31 @@ def test_private_scope_needs_the_member_and_cloud_and_the_claim(home: Household,
         assert ("secret-key" in str(home.call(token, "action/audit", request_id="public"))) == ("gifts" in expected)
 
 
+def test_removed_member_is_refused_until_the_operator_invites_the_name_again(home: Household, cluster: Cluster) -> None:
+    home.join_device(home.gisela, "laptop")
+    home.join_device(home.jonas, "phone")
+    home.run_command("laptop", "device", "remove", home.run_command("phone", "status")["device"])
+    held = home.submit_action(home.jonas, "trip", "book")
+    home.run_command("laptop", "device", "remove", held["device"], exit_code=1)
+    invite = home.call(home.jonas, "device/invite")["invite"]
+    reader = home.sign_token(member="kim", role="member")
+    stream = cluster.send_request(reader, "GET", f"{home.path}/changes/stream", stream=True)
+    arguments = ["household", "invite", "--household", home.id, "--role", "member", "--member"]
+    cluster.run_command(*arguments, "lee")
+    for member in ["jonas", "kim", "lee"]:
+        home.run_command("laptop", "member", "remove", member)
+        assert home.list_statuses(token := home.sign_token(member=member)) == {403}
+        home.call(token, "device/invite", 403)
+    home.call(home.gisela, "put", key="later", value="text")
+    assert "was removed" in stream.text and "later" not in stream.text
+    assert home.call(home.gisela, "action/status", request_id="trip")["state"] == "refused"
+    home.run_command("tablet", "join", "--name", "tablet", invite, exit_code=1)
+
+    cluster.run_command(*arguments, "jonas")
+    status = home.submit_action(home.jonas, "trip")
+    assert status["state"] == "committed" and status["device"] != held["device"]
+
+
 def test_provisioning_token_creates_only_households_and_first_invites(home: Household, cluster: Cluster) -> None:
     cluster.run_command("cluster", "rotate-token", "provisioning")
     token, invite = cluster.read_token("provisioning"), {"member": "gisela", "role": "owner"}

@@ -217,7 +217,7 @@ pub fn remove_sign_in(context: &mut Context<'_>, member: &str) -> Result<Option<
     remove_device(context, record.device).map(|record| Some(record.device))
 }
 
-/// Removes the devices and the invites of `member`, and returns all its devices. The caller is an owner.
+/// Removes the devices, the invites and the sign-in of `member`, and returns all its devices. The caller is an owner.
 pub fn remove_member(context: &mut Context<'_>, member: &str) -> Result<Vec<DeviceId>> {
     validate_name("member name", member)?;
     let mut records = list_devices(context.transaction)?;
@@ -227,10 +227,12 @@ pub fn remove_member(context: &mut Context<'_>, member: &str) -> Result<Vec<Devi
     invites.retain(|invite| invite.member == member);
     let scopes = crate::scope::list_scopes(context.transaction)?;
     let is_in_audience = scopes.iter().flat_map(|record| &record.members).any(|other| other == member);
-    if devices.is_empty() && invites.is_empty() && !is_in_audience {
+    let has_signed_in = list_devices_and_sign_ins(context.transaction)?.iter().any(|record| record.member == member);
+    if !has_signed_in && invites.is_empty() && !is_in_audience {
         return Err(Error::NotFound(format!("member {member:?} is not in this household")));
     }
     check_remaining_owner(context, &devices)?;
+    remove_sign_in(context, member)?;
     for invite in invites {
         system::delete_value(context.transaction, &build_invite_key(&invite.secret_hash))?;
     }

@@ -23,14 +23,18 @@ use homestate_api::{
     Availability, Error, ErrorCode, MemberAccess, Result, find_operation,
     http::{CHANGE_STREAM_PATH, MemoryReservation, build_openapi_document, serve_operation},
 };
-use homestate_core::{Principal, Role, SignIn, membership::sign_in::resolve_principal};
+use homestate_core::{
+    Principal, Role, SignIn, contract,
+    membership::sign_in::{check_principal, resolve_principal},
+    request,
+};
 
 use self::{
     backend::HouseholdBackend,
     large_actions::{STATUS_OPERATION, get_content_hashes, get_decision_timeout},
 };
 pub(crate) use self::{backend::redact_paths, large_actions::LargeAction};
-use crate::{Node, NodeError, authentication::Caller, rate_limit::RequestSource};
+use crate::{Node, NodeError, authentication::Caller, rate_limit::RequestSource, sign_in::Claims};
 
 pub(crate) fn build_router() -> Router<Arc<Node>> {
     Router::new()
@@ -66,6 +70,20 @@ fn check_caller(caller: &Caller, name: &str) -> Result<()> {
     Err(Error::new(ErrorCode::PermissionDenied, format!("operation {name:?} needs {token}")))
 }
 
+async fn sign_in_member(node: &Arc<Node>, Claims { household, member, role, scopes, .. }: Claims) -> Result<SignIn> {
+    let resolve = node.read_household(household, |log| {
+        let principal = resolve_principal(log, &member, role)?;
+        Ok((check_principal(log, &principal)?.is_some(), principal))
+    });
+    let (is_recorded, principal) = resolve.await?;
+    if !is_recorded {
+        // Any request to the authority records the member. One who only reads must be known too, to be removable.
+        let request = request::Request::Contract(contract::Request::ListApprovals { after: None });
+        node.submit_at_leader(household, principal.clone(), request).await?;
+    }
+    Ok(SignIn { principal, scopes })
+}
+
 async fn handle_operation(
     State(node): State<Arc<Node>>,
     Path((household, name)): Path<(String, String)>,
@@ -90,12 +108,7 @@ async fn handle_operation(
     check_caller(&caller, name)?;
     let sign_in = match caller {
         Caller::Service => None,
-        Caller::Member(token) => {
-            let claims = token.claims;
-            let principal = node.read_household(household, |log| resolve_principal(log, &claims.member, claims.role));
-            let principal = principal.await?;
-            Some(Arc::new(SignIn { principal, scopes: claims.scopes }))
-        }
+        Caller::Member(token) => Some(Arc::new(sign_in_member(&node, token.claims).await?)),
     };
     let principal = sign_in.as_ref().map_or(Principal::for_cloud(Role::Member), |sign_in| sign_in.principal.clone());
     let backend =

@@ -38,7 +38,7 @@ pub fn audit_action(
     let verdict = record.as_ref().map_or(Ok(None), |record| StoredVerdict::load(view, &id, &record.content_hash))?;
     let trail = match (record.and_then(|record| record.details.trail), submission) {
         (None, Some(submission)) => {
-            let header = TrailHeader { submitted_at_ms: 0, decided_at_ms: None, member: "" };
+            let header = TrailHeader::new(submission, "", 0);
             Some(Trail::new(header, submission, get_kind_policy(view, &submission.kind)?.as_ref(), false)?)
         }
         (trail, _) => trail,

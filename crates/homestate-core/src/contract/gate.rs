@@ -288,8 +288,7 @@ impl<'a> Evaluation<'a> {
     /// Call it before the record is stored.
     pub fn update_trail(&mut self) -> Result<()> {
         let Content { principal, submission } = &self.input.content;
-        let header =
-            TrailHeader { submitted_at_ms: self.submitted_at_ms, decided_at_ms: None, member: &principal.member };
+        let header = TrailHeader::new(submission, &principal.member, self.submitted_at_ms);
         let is_payload_shared = self.needs_approval || submission.executor == Executor::Cloud || !principal.has_store();
         self.record.details.trail = Some(Trail::new(header, submission, Some(&self.terms.policy), is_payload_shared)?);
         Ok(())

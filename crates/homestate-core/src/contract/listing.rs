@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
-use super::{ACTION_PREFIX, ActionId, ActionList, ActionQuery, ActionRecord, ActionStatus};
+use super::{ACTION_PREFIX, ActionId, ActionList, ActionQuery, ActionRecord, ActionStatus, Spend};
 use crate::{
     DeviceId, Error, Position, Result, membership,
     model::record::{end_orphaned_effect, visit_records},
@@ -49,10 +49,12 @@ impl ActionStatus {
     }
 }
 
-/// Adds the member and the time of the submission to the stored `status`, as far as its `record` has them.
+/// Adds the member, the time of the submission and the spend of a refusal to the stored `status`, as far as its `record` has them.
 pub(super) fn add_origin(view: &mut dyn ItemView, status: &mut ActionStatus, record: &ActionRecord) -> Result<()> {
     let header = record.details.trail.as_ref().and_then(|trail| trail.decode_header());
     status.member = header.map(|header| header.member.to_owned()).or(status.member.take());
+    let build_spend = |(budget, amount): (&str, u64)| Spend { budget: budget.to_owned(), amount };
+    status.spend = status.spend.take().or_else(|| header?.spend.map(build_spend));
     status.submitted_at_ms =
         header.map(|header| header.submitted_at_ms).or(status.submitted_at_ms).or(record.decided_at_ms);
     if status.submitted_at_ms.is_none() {

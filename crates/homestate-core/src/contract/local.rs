@@ -205,7 +205,10 @@ pub fn record_locally(
 ) -> Result<ActionRecord> {
     let position = transaction.get_knowledge()?.cursor.position;
     let (content_hash, kind) = (submission.content_hash, submission.kind.clone());
-    let header = TrailHeader { submitted_at_ms, decided_at_ms: Some(decided_at_ms), member: &principal.member };
+    let header = TrailHeader {
+        decided_at_ms: Some(decided_at_ms),
+        ..TrailHeader::new(submission, &principal.member, submitted_at_ms)
+    };
     let trail = Trail::new(header, submission, Some(&get_kind_policy(transaction, &kind)?.unwrap_or_default()), false)?;
     let details = RecordDetails { trail: Some(trail), ..RecordDetails::default() };
     let record = ActionRecord { content_hash, kind, position, decided_at_ms: None, decision, details };

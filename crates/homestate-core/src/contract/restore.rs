@@ -189,7 +189,7 @@ pub fn restore_decision(
         let mut record = record.clone();
         // The reply had no trail, and the policy of that time is unknown.
         if record.details.trail.is_none() {
-            let header = TrailHeader { submitted_at_ms, decided_at_ms: None, member };
+            let header = TrailHeader::new(submission, member, submitted_at_ms);
             record.details.trail = Some(Trail::new(header, submission, None, false)?);
         }
         write_record(transaction, id, &record)?;

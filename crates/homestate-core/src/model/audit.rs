@@ -72,7 +72,7 @@ pub struct ActionQuery {
     pub device: Option<DeviceId>,
     /// The empty name is the default scope.
     pub scope: Option<String>,
-    /// Of a held or committed spend.
+    /// Of the declared spend.
     pub budget: Option<String>,
     pub contested: Option<bool>,
     pub overcharged: Option<bool>,

@@ -178,6 +178,7 @@ pub struct ActionStatus {
     pub contested_cause: Option<ContestedCause>,
     /// The class in which the action committed.
     pub consistency: Option<Consistency>,
+    /// A refusal has it only in a listing and an audit.
     pub spend: Option<Spend>,
     /// What a committed spend costs after its outcome and refunds.
     pub charged: Option<u64>,

@@ -59,6 +59,15 @@ pub(crate) struct TrailHeader<'a> {
     /// By the device's clock, if the device decided.
     pub decided_at_ms: Option<i64>,
     pub member: &'a str,
+    /// The budget and the amount, which the record of a refusal lacks.
+    pub spend: Option<(&'a str, u64)>,
+}
+
+impl<'a> TrailHeader<'a> {
+    pub fn new(submission: &'a Submission, member: &'a str, submitted_at_ms: i64) -> Self {
+        let spend = submission.spend.as_ref().map(|spend| (spend.budget.as_str(), spend.amount));
+        Self { submitted_at_ms, decided_at_ms: None, member, spend }
+    }
 }
 
 #[derive(Default)]

@@ -192,7 +192,7 @@ fn listing_is_newest_first_in_pages_and_filters() {
         (ActionQuery { reason: Some(Reason::OverBudget), ..all() }, "a"),
         (ActionQuery { kind: Some("book".into()), member: Some("gisela".into()), ..all() }, "ha"),
         (ActionQuery { device: Some(get_device_id(WATCH)), ..all() }, "z"),
-        (ActionQuery { budget: Some(BUDGET.into()), ..all() }, "hzm"),
+        (ActionQuery { budget: Some(BUDGET.into()), ..all() }, "hazm"),
         (ActionQuery { since_ms: Some(start_ms + 1000), until_ms: Some(start_ms + 3000), ..all() }, "az"),
         (ActionQuery { scope: Some("gifts".into()), ..all() }, ""),
         (ActionQuery { contested: Some(true), ..all() }, ""),

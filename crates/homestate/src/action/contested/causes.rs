@@ -103,7 +103,10 @@ impl<'a> Comparison<'a> {
             };
             if !is_acknowledged {
                 cause = cause.max(found);
-                writes.add_write(&change.key, &change.header);
+                // Such a watch covers every key, so the action may not have read this one.
+                if watch.kind != WatchKind::WithoutReads {
+                    writes.add_write(&change.key, &change.header);
+                }
             }
         }
         self.acknowledgements = acknowledgements.or(self.acknowledgements.take());

@@ -101,6 +101,7 @@ fn run_late_report(kind: &str, key: &str, is_guard_lost: bool) -> Option<Contest
     [phone, phone, LAPTOP, LAPTOP, phone, phone].into_iter().for_each(|index| world.activate(index));
     let status = world.get_status(phone, "trip");
     assert_committed(&status);
+    assert!(status.changes.iter().all(|change| change.key.starts_with("rule/")), "{status:?}");
     status.contested_cause
 }
 
@@ -116,6 +117,7 @@ fn store_watches_a_lost_commit_that_another_device_reports_after_its_first_sync(
 fn store_without_a_guard_watches_a_lost_commit_that_another_device_reports_after_its_first_sync() {
     for kind in ["timer", "book"] {
         assert_eq!(run_late_report(kind, "rule/red-eye", true), Some(ContestedCause::Unverifiable), "{kind}");
+        assert_eq!(run_late_report(kind, "unrelated", true), Some(ContestedCause::Unverifiable), "{kind}");
     }
 }
 

@@ -80,3 +80,31 @@ Both had the same servers on 24 eight-core machines.
 2. **Congestion collapse.** The tunnels saturated at 25 s, with 44% of the cores idle. Without any fault, the failure detector's 350 ms
    caused 3,487 elections in a minute. Each restarted its shard's sessions, up to 22,000 a second, and a third of all sessions
    became relayed. 25 s after the region's loss 7 of 1,728 shards had a leader. The most connections were 25,000 on a machine.
+
+## Timeouts on a congested network
+
+Every timeout between nodes was a multiple of `peer_timeout_ms`. Once round trips exceeded it, voters campaigned at once, appends
+and snapshot chunks were sent again, transfers were aborted, and shards returned to a region that could not yet serve them.
+`tests/simulation/congestion.rs` reproduces this with one queue for each of 12 nodes, and 48 shards. A cell has the Raft terms in 70 s,
+of which a lost or returning zone needs 16, and the share of proposals that committed.
+
+| Network | Before | After |
+|---|---|---|
+| Each queue stalls for 400 to 900 ms every 5 s | 861, 84% | 102, 98% |
+| A zone is lost, with delays up to 200 ms | 78, 98% | 16, 99% |
+| Up to 500 ms | 200, 91% | 33, 97% |
+| Up to 2 s | 135, 87% | 56, 82% |
+| Up to 4 s | 455, 21% | 66, 61% |
+| A zone returns, with delays up to 500 ms | 322, 91% | 82, 99% |
+| Up to 4 s | 523, 14% | 81, 82% |
+| No fault, with delays up to 4 s | 19, 99% | 10, 97% |
+
+The first row is the gain of one change: a peer that has answered after a timeout gets three times as long for a minute. Its price
+is a failover of 1.05 s, not 350 ms, if that peer then fails. The other rows are the gain of adding the measured round trip to those
+timeouts, and of returning no shard while it exceeds `peer_timeout_ms`. A bulk packet's outdated header also no longer marks its sender
+as unreachable, as it did in the logs of the run.
+
+- With delays of 2 s an election now takes longer, so fewer proposals committed.
+- Wrong guess: the longer timeout alone. The check for a cut link then took the other voters' silence about a paused node for a
+  sign that they still reached it, and moved the leader. An existing test found that.
+- Not kept: `TCP_QUICKACK` off on the listener saved 1 of the 13 segments of a connection with three exchanges.

@@ -53,7 +53,18 @@ fn get_sync_latency_ms(replica: &Replica, context: &Context) -> u64 {
     latencies[latencies.len() / 2].min(QUERY_INTERVAL_MS)
 }
 
+/// The time that one step of an election gets: a tick, or more if round trips to the voters are longer than that.
+fn get_step_ms(replica: &Replica, context: &Context) -> u64 {
+    let tick_ms = context.options.tick_interval_ms;
+    2 * replica.find_longest_round_trip_ms(context).max(tick_ms) - tick_ms
+}
+
 impl Replica {
+    pub fn find_longest_round_trip_ms(&self, context: &Context) -> u64 {
+        let nodes = self.membership.voters.iter().map(|voter| voter.get_node());
+        nodes.map(|node| context.peers.get_round_trip_ms(node)).max().unwrap_or(0)
+    }
+
     pub fn may_campaign(&self) -> bool {
         // A sole voter wins at once, and `raft` requires a new leader's log to be durable.
         self.is_participating()
@@ -76,6 +87,7 @@ impl Replica {
             self.election.next_query_ms = self.election.deadline_ms;
         } else if is_new_term {
             let timeout_ms = context.options.tick_interval_ms << self.election.term_count.min(5);
+            let timeout_ms = timeout_ms.max(get_step_ms(self, context));
             self.election.term_count += 1;
             self.election.deadline_ms =
                 context.generate_deadline_ms(timeout_ms + 2 * get_sync_latency_ms(self, context));
@@ -93,7 +105,7 @@ impl Replica {
         if self.get_followed_node() == Some(node) {
             self.raft.forget_leader();
             self.election.lost_leader = Some(node).filter(|node| !context.peers.is_reachable(*node));
-            let delay_ms = count_preferred_voters(self, Some(node), context) * context.options.tick_interval_ms;
+            let delay_ms = count_preferred_voters(self, Some(node), context) * get_step_ms(self, context);
             self.election.deadline_ms = context.get_now_ms() + delay_ms;
             if let Some((expiry_ms, request)) = self.election.early_request.take()
                 && context.get_now_ms() <= expiry_ms
@@ -127,8 +139,8 @@ impl Replica {
         if now_ms >= self.election.deadline_ms {
             self.election.attempt_count += 1;
             let is_fast = self.election.attempt_count <= FAST_ATTEMPT_COUNT && self.may_campaign();
-            let options = &context.options;
-            let retry_ms = if is_fast { options.tick_interval_ms / 2 } else { options.peer_timeout_ms };
+            let step_ms = get_step_ms(self, context);
+            let retry_ms = if is_fast { step_ms / 2 } else { context.options.peer_timeout_ms.max(step_ms) };
             self.election.deadline_ms = context.generate_deadline_ms(retry_ms);
             if self.may_campaign() {
                 self.raft.start_campaign();
@@ -172,7 +184,7 @@ impl Replica {
         } else if self.raft.get_leader() == Some(request.from) && request.term > self.get_term() {
             self.raft.forget_leader();
         } else if request.kind == RaftMessageKind::PreVote && self.get_followed_node().is_some() {
-            let expiry_ms = context.get_now_ms() + 2 * context.options.tick_interval_ms;
+            let expiry_ms = context.get_now_ms() + 2 * get_step_ms(self, context);
             self.election.early_request = Some((expiry_ms, request.clone()));
         }
         if self.recovery.log_floor.is_some_and(|floor| request.position < floor) {
@@ -199,7 +211,7 @@ impl Replica {
                     self.step_down(self.get_term(), context);
                 }
                 self.election.attempt_count += 1;
-                self.election.deadline_ms = context.generate_deadline_ms(context.options.tick_interval_ms);
+                self.election.deadline_ms = context.generate_deadline_ms(get_step_ms(self, context));
             }
         }
         self.step_raft(request, context);

@@ -195,6 +195,7 @@ impl Followers {
         }
         // A follower with a long WAL queue is slow, not lossy, so the timeout is longer than a failover.
         let timeout_ms = if follower.is_live { 2 } else { 1 } * context.options.peer_timeout_ms
+            + 2 * context.peers.get_round_trip_ms(id.get_node())
             + 4 * context.peers.get_header(id.get_node()).sync_latency_ms
             + follower.large_appends.map_or(0, |(_, byte_count)| byte_count / MIN_LINK_BYTES_PER_MS);
         let stall_ms = measure_stall_ms(&mut follower.stall, progress.matched_index, context.get_now_ms());

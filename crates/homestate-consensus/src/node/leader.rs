@@ -122,6 +122,7 @@ impl Replica {
     /// Returns whether the leader has work in progress.
     pub fn tick_leader(&mut self, context: &mut Context) -> bool {
         let (now_ms, last_index) = (context.get_now_ms(), self.raft.get_last_index());
+        let timeout_ms = STALL_TIMEOUT_MS + 2 * self.find_longest_round_trip_ms(context);
         let leadership = self.leadership.as_mut().expect("checked by the caller");
         let is_waiting = self.applied_index < last_index || leadership.requests.has_barriers();
         // A leader that is not ready has no requests to fail, and may be sending the snapshot that its quorum needs.
@@ -129,7 +130,7 @@ impl Replica {
             is_waiting && leadership.ready_since_ms.is_some() || self.applied_index < self.raft.get_commit_index();
         leadership.stall = leadership.stall.filter(|_| is_timed);
         let progress = (self.applied_index, leadership.requests.confirmed_round);
-        let is_stalled = is_timed && measure_stall_ms(&mut leadership.stall, progress, now_ms) > STALL_TIMEOUT_MS;
+        let is_stalled = is_timed && measure_stall_ms(&mut leadership.stall, progress, now_ms) > timeout_ms;
         if is_stalled || !self.membership.has_quorum(|voter| context.peers.is_reachable(voter.get_node())) {
             self.step_down(self.get_term(), context);
             return true;

@@ -3,7 +3,7 @@
 //! A peer is *monitored* if this node needs it or it requests heartbeats. It is *reachable* while packets arrive
 //! from it and its headers say that ours arrive too.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::{Header, Lane, Time, packet_loss::PacketLoss, round_trip::RoundTrip};
 use crate::{ClusterMap, NodeId, NodeInfo, options::RECONNECT_TIMEOUT_COUNT};
@@ -12,8 +12,14 @@ use crate::{ClusterMap, NodeId, NodeInfo, options::RECONNECT_TIMEOUT_COUNT};
 const EXPIRY_TIMEOUT_COUNT: u64 = 10;
 /// A peer that has been unreachable for this many peer timeouts is lost to every other node too, unless a link is cut.
 const LOST_TIMEOUT_COUNT: u64 = 2;
-/// Long enough for the peers to report a delay that affects them too.
-const SUSTAINED_TICK_COUNT: usize = 6;
+/// A peer that has answered after a timeout gets this many times as long for `STALL_MEMORY_MS`. A failover restarts its
+/// shards' sessions, so on a congested network each false one causes more.
+const STALL_TIMEOUT_FACTOR: u64 = 3;
+const STALL_MEMORY_MS: u64 = 60_000;
+/// Bounds what a round trip adds to a timeout.
+const MAX_ROUND_TRIP_MS: u64 = 10_000;
+/// Long enough for the peers to report a delay that affects them too, unless the round trip is longer.
+const SUSTAINED_MS: u64 = 600;
 /// Smaller changes of a peer's clock offset are network jitter.
 const CLOCK_TOLERANCE_MS: u64 = 20;
 
@@ -25,6 +31,8 @@ pub(super) struct Peer {
     pub silence_ms: u64,
     /// For how long it has been unreachable, counted likewise.
     unreachable_ms: u64,
+    /// For how much longer its timeout is extended, counted likewise.
+    stall_memory_ms: u64,
     /// For how long its headers have reported a full disk.
     pub disk_full_ms: u64,
     /// The peer's wall clock minus this node's monotonic clock.
@@ -42,6 +50,15 @@ pub(super) struct Peer {
 impl Peer {
     pub fn is_monitored(&self) -> bool {
         self.is_needed || self.header.requests_heartbeats
+    }
+
+    /// What a recent stall adds to `timeout_ms`.
+    pub fn get_extension_ms(&self, timeout_ms: u64) -> u64 {
+        if self.stall_memory_ms > 0 { (STALL_TIMEOUT_FACTOR - 1) * timeout_ms } else { 0 }
+    }
+
+    fn has_timed_out(&self, timeout_ms: u64) -> bool {
+        self.silence_ms >= timeout_ms + self.get_extension_ms(timeout_ms)
     }
 }
 
@@ -69,7 +86,8 @@ pub(super) struct Peers {
     pub round_trip_ms: Option<u64>,
     pub loss_count: u64,
     pub lost_peer_bits: u64,
-    recent_round_trips_ms: [u64; SUSTAINED_TICK_COUNT],
+    /// `round_trip_ms` at each recent tick, with its time, the newest first.
+    recent_round_trips_ms: VecDeque<(u64, u64)>,
 }
 
 impl Peers {
@@ -94,6 +112,12 @@ impl Peers {
 
     pub fn get_unreachable_ms(&self, node: NodeId) -> u64 {
         self.table.get(&node).filter(|peer| peer.is_unreachable).map_or(0, |peer| peer.unreachable_ms)
+    }
+
+    /// The sustained round trip to `node`, or 0 if it is unknown or the node is unreachable. Timeouts grow with it.
+    pub fn get_round_trip_ms(&self, node: NodeId) -> u64 {
+        let peer = self.table.get(&node).filter(|peer| !peer.is_unreachable);
+        peer.and_then(|peer| peer.round_trip.get_estimate_ms()).unwrap_or(0).min(MAX_ROUND_TRIP_MS)
     }
 
     /// How long `node` has been reachable in its current boot, or `None` if it has not been heard.
@@ -141,8 +165,16 @@ impl Peers {
         if peer.header.boot_id == header.boot_id {
             // A reordered packet must not hide a later map.
             header.map_version = header.map_version.max(peer.header.map_version);
+            // A bulk packet may be seconds older than the last live one.
+            if header.packet_number == 0 {
+                header.is_receiving = peer.header.is_receiving;
+            }
+            let stall_range_ms = self.timeout_ms..EXPIRY_TIMEOUT_COUNT * self.timeout_ms;
+            if peer.is_monitored() && stall_range_ms.contains(&peer.silence_ms) {
+                peer.stall_memory_ms = STALL_MEMORY_MS;
+            }
         } else {
-            peer.packet_loss = PacketLoss::default();
+            (peer.packet_loss, peer.stall_memory_ms) = (PacketLoss::default(), 0);
         }
         if header.packet_number > 0 {
             peer.packet_loss.record_packet(header.packet_number, header.sent_ms, time.monotonic_ms);
@@ -181,7 +213,7 @@ impl Peers {
     /// Returns whether the peer became unreachable.
     pub fn record_disconnect(&mut self, node: NodeId) -> bool {
         let Some(peer) = self.table.get_mut(&node).filter(|peer| peer.is_monitored()) else { return false };
-        peer.silence_ms = peer.silence_ms.max(self.timeout_ms);
+        (peer.silence_ms, peer.stall_memory_ms) = (peer.silence_ms.max(self.timeout_ms), 0);
         if !peer.is_unreachable {
             tracing::warn!(peer = node, cause = "its connection closed", "lost a peer");
         }
@@ -193,10 +225,12 @@ impl Peers {
         let mut timed_out = Vec::new();
         self.table.retain(|node, peer| {
             peer.silence_ms += elapsed_ms;
+            peer.stall_memory_ms = peer.stall_memory_ms.saturating_sub(elapsed_ms);
             peer.unreachable_ms = if peer.is_unreachable { peer.unreachable_ms + elapsed_ms } else { 0 };
             peer.disk_full_ms = if peer.header.is_disk_full { peer.disk_full_ms + elapsed_ms } else { 0 };
-            if peer.is_monitored() && peer.silence_ms >= self.timeout_ms && !peer.is_unreachable {
-                peer.is_unreachable = true;
+            if peer.is_monitored() && peer.has_timed_out(self.timeout_ms) && !peer.is_unreachable {
+                // An extended timeout does not postpone the demotion.
+                (peer.is_unreachable, peer.unreachable_ms) = (true, peer.get_extension_ms(self.timeout_ms));
                 tracing::warn!(peer = node, cause = "peer_timeout_ms has passed", "lost a peer");
                 timed_out.push(*node);
             }
@@ -206,7 +240,7 @@ impl Peers {
     }
 
     pub fn get_sustained_round_trip_ms(&self) -> u64 {
-        self.recent_round_trips_ms.into_iter().min().unwrap_or(0)
+        self.recent_round_trips_ms.iter().map(|(_, round_trip_ms)| *round_trip_ms).min().unwrap_or(0)
     }
 
     /// Distance is no fault, so a third of the peer timeout is subtracted from a round trip to another region.
@@ -221,12 +255,15 @@ impl Peers {
         });
         self.round_trip_ms = find_lower_median(round_trips_ms);
         self.loss_count = find_lower_median(reachable().map(|peer| peer.header.recipient_loss_count)).unwrap_or(0);
-        self.recent_round_trips_ms.rotate_right(1);
-        self.recent_round_trips_ms[0] = self.round_trip_ms.unwrap_or(0);
+        let round_trip_ms = self.round_trip_ms.unwrap_or(0);
+        let duration_ms = (2 * round_trip_ms).clamp(SUSTAINED_MS, MAX_ROUND_TRIP_MS);
+        self.recent_round_trips_ms.push_front((now_ms, round_trip_ms));
+        self.recent_round_trips_ms.retain(|(time_ms, _)| now_ms - time_ms < duration_ms);
         let lost = monitored().filter(|(_, peer)| {
             // A peer that receives nothing says so after one timeout.
-            peer.silence_ms >= LOST_TIMEOUT_COUNT * self.timeout_ms
-                || peer.is_unreachable && peer.unreachable_ms >= (LOST_TIMEOUT_COUNT - 1) * self.timeout_ms
+            peer.is_unreachable
+                && (peer.silence_ms >= LOST_TIMEOUT_COUNT * self.timeout_ms
+                    || peer.unreachable_ms >= (LOST_TIMEOUT_COUNT - 1) * self.timeout_ms)
         });
         self.lost_peer_bits = lost.fold(0, |bits, (node, _)| bits | get_peer_bit(*node));
         let mut heard = self.table.values().filter(|peer| peer.silence_ms < self.timeout_ms);
@@ -258,7 +295,7 @@ impl Peers {
             packet_number,
             recipient_loss_count: peer.map_or(0, |peer| peer.packet_loss.get_count()),
             recipient_boot_id: peer.map_or(0, |peer| peer.header.boot_id),
-            is_receiving: peer.is_none_or(|peer| !peer.is_monitored() || peer.silence_ms < self.timeout_ms),
+            is_receiving: peer.is_none_or(|peer| !peer.is_monitored() || !peer.has_timed_out(self.timeout_ms)),
             echo_ms: peer.and_then(|peer| peer.round_trip.get_echo_ms(header.sent_ms)),
             is_recipient_port_closed: self.closed_port_nodes.contains(&node),
             requests_heartbeats: peer.is_some_and(|peer| peer.is_needed),

@@ -216,7 +216,9 @@ impl Node {
             Some(true) => {}
         }
         let is_running = |incoming: &&Incoming| {
-            incoming.is_task_running() || now_ms - incoming.progress_ms < 4 * self.context.options.peer_timeout_ms
+            let timeout_ms =
+                self.context.options.peer_timeout_ms + self.context.peers.get_round_trip_ms(incoming.sender);
+            incoming.is_task_running() || now_ms - incoming.progress_ms < 4 * timeout_ms
         };
         let has_slot = self.snapshot_receiver.incoming.values().filter(is_running).count()
             < self.context.options.max_snapshot_count;

@@ -81,8 +81,9 @@ fn find_snapshot_recipient(leader: &Replica, sender: &SnapshotSender, context: &
     leader.iter_followers().find(needs_snapshot).map(|(id, _, _)| id)
 }
 
-fn generate_resend_time_ms(context: &mut Context) -> u64 {
-    context.generate_deadline_ms(2 * context.options.peer_timeout_ms)
+fn generate_resend_time_ms(recipient: ReplicaId, context: &mut Context) -> u64 {
+    let round_trip_ms = context.peers.get_round_trip_ms(recipient.get_node());
+    context.generate_deadline_ms(2 * (context.options.peer_timeout_ms + round_trip_ms))
 }
 
 fn is_sending_snapshot(leader: &Replica, recipient: ReplicaId, term: u64) -> bool {
@@ -240,7 +241,7 @@ impl SnapshotSender {
                 (outgoing.offset, outgoing.progress_ms) = (offset, context.get_now_ms());
                 outgoing.next_send_ms = match outgoing.sent_ends.is_empty() {
                     true => context.get_now_ms(),
-                    false => generate_resend_time_ms(context),
+                    false => generate_resend_time_ms(outgoing.recipient, context),
                 };
                 self.advance_outgoing(transfer_id, replicas, context);
             }
@@ -287,7 +288,7 @@ impl SnapshotSender {
     fn send_chunk(&mut self, transfer_id: u64, data: Bytes, context: &mut Context) {
         let outgoing = self.outgoing.get_mut(&transfer_id).expect("checked by the caller");
         if outgoing.sent_ends.is_empty() {
-            outgoing.next_send_ms = generate_resend_time_ms(context);
+            outgoing.next_send_ms = generate_resend_time_ms(outgoing.recipient, context);
         }
         let offset = outgoing.get_read_offset();
         outgoing.sent_ends.push_back(offset + data.len() as u64);

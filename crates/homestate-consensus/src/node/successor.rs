@@ -72,10 +72,10 @@ fn compare_health(leader: &Replica, node: NodeId, context: &Context) -> Comparis
     let cut_ms = 3 * context.options.peer_timeout_ms;
     let is_reached_only_by_peer = |member: NodeId| {
         header.lost_peer_bits & get_peer_bit(member) == 0
-            && peers
-                .table
-                .get(&member)
-                .is_some_and(|peer| peer.silence_ms >= cut_ms && peer.header.loss_count <= MAX_LOSS_COUNT)
+            && peers.table.get(&member).is_some_and(|peer| {
+                peer.silence_ms >= cut_ms + peer.get_extension_ms(context.options.peer_timeout_ms)
+                    && peer.header.loss_count <= MAX_LOSS_COUNT
+            })
     };
     let is_link_cut =
         peers.get_uptime_ms(node, context.get_now_ms()) >= Some(cut_ms) && members().any(is_reached_only_by_peer);

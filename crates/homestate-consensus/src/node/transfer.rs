@@ -41,6 +41,8 @@ pub(super) fn start_due_transfer(
     let is_stable = leadership.ready_since_ms.is_some_and(|since_ms| now_ms - since_ms >= delay_ms)
         && context.peers.get_uptime_ms(node, now_ms) >= Some(delay_ms)
         && is_map_current
+        // A return would stop the shard for several round trips, and add to the congestion.
+        && leader.find_longest_round_trip_ms(context) < context.options.peer_timeout_ms
         && context.peers.get_header(node).map_version == context.map.version;
     let is_due = (now_ms >= leadership.next_transfer_ms || leader.is_witness)
         && (is_urgent || is_stable && now_ms >= context.next_transfer_ms && is_return_due(leader.shard, node, context));
@@ -77,7 +79,7 @@ pub(super) fn advance_transfer(leader: &mut Replica, context: &Context) -> bool 
     let Some(leadership) = &mut leader.leadership else { return false };
     let Some(transfer) = &leadership.transfer else { return false };
     let elapsed_ms = context.get_now_ms() - transfer.started_ms;
-    if elapsed_ms > context.options.peer_timeout_ms {
+    if elapsed_ms > context.options.peer_timeout_ms + 2 * context.peers.get_round_trip_ms(transfer.target.get_node()) {
         leader.raft.abort_transfer();
         (leadership.transfer, leadership.next_transfer_ms) = (None, context.get_now_ms() + TRANSFER_RETRY_MS);
         return false;

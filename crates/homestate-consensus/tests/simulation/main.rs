@@ -4,6 +4,7 @@ mod added_shards;
 mod automatic_repair;
 mod balance;
 mod clock;
+mod congestion;
 mod damage;
 mod elasticity;
 mod failover;

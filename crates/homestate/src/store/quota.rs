@@ -23,6 +23,11 @@ pub(crate) fn record_household_usage(transaction: &mut StoreTransaction<'_>, use
     transaction.write_document(OMITTED_BYTES_DOCUMENT, &omitted_bytes)
 }
 
+/// Returns the bytes that count against the quota. A leaf adds those of the items that it lacks.
+pub(super) fn count_used_bytes(transaction: &StoreTransaction<'_>) -> Result<u64> {
+    Ok(read_omitted_bytes(transaction)? + transaction.state.get_used_bytes())
+}
+
 fn read_omitted_bytes(transaction: &StoreTransaction<'_>) -> Result<u64> {
     if !transaction.store.is_leaf {
         return Ok(0);
@@ -62,7 +67,7 @@ pub(crate) fn check_quota(transaction: &mut StoreTransaction<'_>, writes: &[Prep
 /// Fails if there is no room for the record of an action that this device decides. Its upload would have to wait,
 /// and every later delete with it.
 pub(crate) fn check_record_quota(transaction: &mut StoreTransaction<'_>) -> Result<()> {
-    let used_bytes = read_omitted_bytes(transaction)? + transaction.state.get_used_bytes();
+    let used_bytes = count_used_bytes(transaction)?;
     let quota_bytes = quota::get_quota_bytes(transaction)?;
     if used_bytes > get_limit_bytes(transaction, Limit::SavedPut, quota_bytes) {
         return Err(quota::build_quota_error(used_bytes, quota_bytes).into());

@@ -24,7 +24,7 @@ pub struct Status {
     pub stored_bytes: u64,
     /// The keys and values of the live versions, system items included.
     pub live_bytes: u64,
-    /// The part of `live_bytes` that counts against `quota_bytes`.
+    /// The part of `live_bytes` that counts against `quota_bytes`. A leaf adds the items that it lacks.
     pub used_bytes: u64,
     /// The household's storage quota.
     pub quota_bytes: u64,
@@ -63,7 +63,7 @@ impl Store {
                 conflict_count: index::count_conflicts(connection, &KeyRange::for_prefix("", None), u32::MAX)?,
                 stored_bytes: self.get_stored_bytes(),
                 live_bytes: state.live_bytes,
-                used_bytes: state.get_used_bytes(),
+                used_bytes: super::quota::count_used_bytes(transaction)?,
                 quota_bytes,
                 position: state.head.position,
                 staged_position: state.staged.map(|staged| staged.through.position),

@@ -19,7 +19,7 @@ use homestate_core::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Store, StoreTransaction, replica::rewrite_keyed_index};
+use super::{Store, StoreTransaction, quota, replica::rewrite_keyed_index};
 use crate::{Error, Result};
 
 /// Only a leaf has this document.
@@ -171,9 +171,12 @@ impl LeafState {
             (self.requested, self.revision) = (requested, self.revision + 1);
             if dropped != self.active {
                 crate::action::contested::record_unsubscription(transaction)?;
+                transaction.flush_index()?;
+                let used_bytes = quota::count_used_bytes(transaction)?;
                 rewrite_keyed_index(transaction, |key, row| {
                     row.entries.retain(|entry| entry.get_position().is_none() || self.holds(key))
                 })?;
+                quota::record_household_usage(transaction, used_bytes)?;
                 transaction.state.request_erasure();
             }
         }

@@ -140,3 +140,17 @@ fn a_leafs_put_counts_the_items_outside_its_subscription_against_the_quota() {
     [PHONE, WATCH].into_iter().for_each(|index| world.sync(index));
     put_bytes(&world, WATCH, "rule/meal", 500_000).unwrap();
 }
+
+#[test]
+fn a_leaf_counts_the_items_that_it_has_unsubscribed_from_against_the_quota() {
+    let mut world = create_world();
+    world.send_as_operator(Request::SetQuota { quota_bytes: 1 << 20 }).unwrap();
+    world.get_store(PHONE).put("photo", vec![0; 700_000]).unwrap();
+    world.get_store(WATCH).subscribe_prefix("photo").unwrap();
+    [PHONE, WATCH].into_iter().for_each(|index| world.sync(index));
+    let store = world.get_store(WATCH);
+    let used_bytes = store.get_status().unwrap().used_bytes;
+    store.unsubscribe_prefix("photo").unwrap();
+    assert!(store.put("rule/map", vec![0; 500_000]).unwrap_err().to_string().contains("storage quota"));
+    assert_eq!(store.get_status().unwrap().used_bytes, used_bytes);
+}

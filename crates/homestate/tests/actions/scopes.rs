@@ -354,6 +354,22 @@ fn private_webhook_waits_for_the_key_that_a_restore_has_lost() {
 }
 
 #[test]
+fn import_refuses_the_lines_of_several_scopes() {
+    let world = create_world();
+    let store = world.get_store(LAPTOP);
+    let import_lines = |scopes: [Option<&str>; 2]| {
+        let lines =
+            scopes.map(|scope| serde_json::json!({"scope": scope, "key": "idea", "value": "scarf"}).to_string());
+        store.open_scope("gifts").unwrap().import(lines.join("\n").as_bytes())
+    };
+    for scopes in [[Some("gifts"), Some("diary")], [Some("diary"), None]] {
+        let error = import_lines(scopes).unwrap_err().to_string();
+        assert!(error.contains("line 2") && error.contains("separately"), "{error}");
+    }
+    assert_eq!([[Some("gifts"), None], [Some("diary"); 2]].map(|scopes| import_lines(scopes).unwrap()), [2, 2]);
+}
+
+#[test]
 fn returned_key_replaces_none_and_needs_the_logged_audience() {
     let mut world = create_world();
     let record = build_record(2, &["gisela", "cloud"]);

@@ -66,8 +66,10 @@ impl ScopedStore<'_> {
 
     /// As [`Store::import_as`].
     pub fn import_as(&self, caller: Option<Arc<Caller>>, input: impl BufRead) -> Result<ImportSummary> {
+        let target_name = self.scope.get_id().map(|id| self.find_scope_name(id)).transpose()?;
         self.store.write(|transaction| {
             transaction.caller = caller;
+            let mut source_name = None;
             let (mut records, mut summary) = (RecordReader::new(input, MAX_LINE_BYTES), ImportSummary::default());
             let mut current: Option<ItemImport> = None;
             while let Some((line_number, line)) = records.read_record::<Line>()? {
@@ -76,6 +78,16 @@ impl ScopedStore<'_> {
                         "line {line_number}: the item is of scope {name:?}, and every member reads the default scope; \
                          name a scope for the import, or remove the field `scope` to publish the item"
                     )));
+                }
+                // Joined exports would give a private scope's items to the audience of another.
+                if let Some(name) = line.scope.as_ref().or(target_name.as_ref()) {
+                    let first_name = source_name.get_or_insert_with(|| name.clone());
+                    if first_name != name {
+                        return Err(Error::from_invalid_input(format!(
+                            "line {line_number}: the item is of scope {name:?}, and the first is of scope \
+                             {first_name:?}; import each scope's lines separately"
+                        )));
+                    }
                 }
                 let (is_conflict, replaces_conflict) = (line.conflict, line.replaces_conflict);
                 let write = line

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use futures::future::BoxFuture;
 use homestate::{
     Device, DeviceId, Error, HouseholdId, Options, Principal, Role, Store,
-    action::{Action, ActionState, FileGuard},
+    action::{Action, ActionState, Executor, FileGuard, Outcome, Reason},
 };
 use homestate_net::{CertificateAuthority, DeviceIdentity};
 use tempfile::TempDir;
@@ -166,4 +166,16 @@ async fn a_subscriber_waits_for_the_end_of_a_suspension() {
     assert!(futures::poll!(&mut changes).is_pending());
     phone.resume().await.unwrap();
     assert_eq!(tokio::time::timeout(TIMEOUT, changes).await.unwrap().unwrap().changes[0].key, "seat");
+}
+
+#[tokio::test]
+async fn no_action_is_held_for_a_handler_that_a_resumption_makes_available() {
+    let fixture = Fixture::new();
+    let phone = fixture.create_device("phone", 1);
+    let action = Action { executor: Executor::Device, ..Action::new("trip", "book") };
+    assert_eq!(phone.submit_action(action.clone()).unwrap().reason, Some(Reason::NoHandler));
+    phone.set_effect_handler(Arc::new(|_| async { Outcome::Succeeded.into() }));
+    // This does not reopen the store, as after a suspension whose call was cancelled.
+    phone.resume().await.unwrap();
+    assert_eq!(phone.submit_action(action).unwrap().reason, Some(Reason::NeedsGate));
 }

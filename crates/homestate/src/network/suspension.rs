@@ -71,6 +71,8 @@ impl Device {
             context.spawn_blocking(Context::resume_store).await?;
         }
         self.resume_effects().await;
+        // An action that raced the suspension is held as `no_handler`, which a retry would take for its result.
+        context.spawn_blocking(|context| context.store.advance_actions()).await;
         suspension.is_suspended.send_replace(false);
         Ok(())
     }

@@ -246,3 +246,40 @@ async fn effect_whose_permit_is_on_its_way_runs_before_a_suspension() {
     other_process.sync().await.unwrap();
     assert_eq!(other_process.get_action_status("trip").unwrap().outcome, Some(Outcome::Succeeded));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn action_that_races_a_suspension_runs_once_whichever_process_opens_the_store() {
+    let (household, time_limit) = (Household::create().await, Duration::from_secs(180));
+    let invite = household.cluster.admin.create_invite(household.id, "gisela", Role::Owner).await.unwrap();
+    let options = Options { suspend_timeout: time_limit, ..build_options(&Arc::default()) };
+    let directory = household.root.path().join("phone");
+    let (sender, mut effects) = mpsc::unbounded_channel();
+    let handler = Arc::new(move |effect: Effect| {
+        sender.send(effect.request_id).unwrap();
+        async { Outcome::Succeeded.into() }
+    });
+    let phone = Device::join(&directory, "phone", &invite, options.clone()).await.unwrap();
+    phone.set_effect_handler(handler.clone());
+    let _connection = phone.hold_connection();
+    for index in 0..48 {
+        let action = Action { executor: Executor::Device, ..Action::new(format!("trip-{index}"), "book") };
+        phone.sync().await.unwrap();
+        let suspend = async {
+            tokio::time::sleep(Duration::from_millis(index / 2)).await;
+            phone.suspend().await.unwrap();
+        };
+        tokio::select! {
+            _ = async { (phone.run_action(action.clone(), time_limit).await, std::future::pending::<()>().await) } => {}
+            () = suspend => {}
+        }
+        if index % 2 == 0 {
+            let other_process = Device::open(&directory, options.clone()).unwrap();
+            other_process.sync().await.unwrap();
+            other_process.suspend().await.unwrap();
+        }
+        phone.resume().await.unwrap();
+        let status = phone.run_action(action.clone(), time_limit).await.unwrap();
+        assert_eq!(status.outcome, Some(Outcome::Succeeded), "{status:?}");
+        assert_eq!((effects.try_recv().ok(), effects.is_empty()), (Some(action.request_id), true));
+    }
+}

@@ -4,7 +4,7 @@
 //! may also ask a device to show that it has synchronized.
 
 use crate::{
-    DeviceId, Position, Result, Version,
+    DeviceId, Result, Version,
     id::HolderId,
     item::{CausalContext, LiveVersion, PreparedWrite},
     system::{self, SystemKey},
@@ -51,12 +51,6 @@ pub fn request_sync(transaction: &mut dyn Transaction, target: SyncTarget) -> Re
 /// Returns the request `version` to `target`, unless that has answered it.
 pub fn find_sync_request(view: &mut dyn ItemView, target: SyncTarget, version: Version) -> Result<Option<LiveVersion>> {
     Ok(view.get_item(&build_request_key(target))?.versions.into_iter().find(|live| live.version == version))
-}
-
-/// Returns the devices whose requests to any store of `device` follow `position`, and have no answer.
-pub fn list_requesters(view: &mut dyn ItemView, device: DeviceId, position: Position) -> Result<Vec<DeviceId>> {
-    let versions = view.get_item(&build_request_key((device, None)))?.versions.into_iter();
-    Ok(versions.filter(|live| live.value.is_some() && live.position > Some(position)).map(|live| live.device).collect())
 }
 
 /// Deletes the request to `target`, which is the write that it asks for. Returns whether there was one.

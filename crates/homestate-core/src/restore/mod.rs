@@ -103,25 +103,16 @@ pub fn get_hold_cause(view: &mut dyn ItemView) -> Result<Option<Cause>> {
     }))
 }
 
-/// Returns the full replicas that must report before `leaf` replaces a log that the cloud has lost.
+/// Returns the devices that must report before `leaf` replaces a log that the cloud has lost.
 ///
-/// A damaged store may need a leaf's write for its own report. So a leaf that such a store waits for goes first, once
-/// every awaited full replica waits for a leaf.
+/// Its writes may depend on those of any full replica. Leaves report in the order of their ids, so that each compares its
+/// lost writes with what the earlier ones have uploaded.
 pub fn list_leaf_blockers(view: &mut dyn ItemView, leaf: DeviceId) -> Result<Vec<DeviceId>> {
-    let state = get_state(view)?;
-    let (leaves, mut replicas): (Vec<_>, Vec<_>) =
-        state.list_awaited_devices().into_iter().partition(|device| state.awaits_leaf(*device));
     // These have uploaded all that they still have.
-    let incomplete = list_incomplete_reports(view)?;
-    replicas.retain(|device| !incomplete.contains(device));
-    let mut requesters = membership::sync_time::list_requesters(view, leaf, state.start_position)?;
-    if !replicas.iter().any(|device| requesters.contains(device)) {
-        return Ok(replicas);
-    }
-    for other in leaves {
-        requesters.extend(membership::sync_time::list_requesters(view, other, state.start_position)?);
-    }
-    Ok(replicas.into_iter().filter(|device| !requesters.contains(device)).collect())
+    let (state, incomplete) = (get_state(view)?, list_incomplete_reports(view)?);
+    let mut devices = state.list_awaited_devices();
+    devices.retain(|&device| !incomplete.contains(&device) && (device < leaf || !state.awaits_leaf(device)));
+    Ok(devices)
 }
 
 /// Returns the position after which no write is confirmed, if the household is held. An older cluster may still commit

@@ -203,6 +203,8 @@ declare_system_keys! {
     IncompleteReport = "incomplete", Both, Household, ByValue;
     /// What a repaired store had seen before its rebuild.
     FormerKnowledge = "former-knowledge", Both, Household, ByValue;
+    /// The lost writes that a leaf had seen superseded.
+    SupersededWrites = "superseded", Both, Household, First;
     /// The writes that a rewound store had downloaded.
     PositionedWrites = "positioned", Both, Household, ByValue;
     /// The positions that a lost log gave to writes.

@@ -16,7 +16,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use super::*;
 
 /// Overwrites each `text` in the store `index`.
-fn damage_text(world: &mut ArchivedWorld, index: usize, text: &str) {
+pub(super) fn damage_text(world: &mut ArchivedWorld, index: usize, text: &str) {
     world.damage_device(index, |bytes| {
         for offset in 0..bytes.len() {
             if bytes[offset..].starts_with(text.as_bytes()) {

@@ -15,7 +15,8 @@ archived, and never uploads its log, so a restore from the archive gains no case
 | Idempotency keys that a restore lost | A leaf lacks the gate's version, so it writes its own with each commit. It now receives that version back, and saves it again as any own write | The key's hash in the record: a stored format would change for every household |
 | Summaries | The authority copies a leaf's summaries to a trie of that leaf, which reads it in place of the household's | Whole records for ever, the first design. The household's trie: about 30 bytes for every other device's action |
 | A restore without the archive's end | The hold awaits a leaf, which reloads once only leaves are awaited, and then sends the ordinary report request | No wait, the first design: another device could take the leaf's idempotency key. A hold only for actions with keys: the budget and the reads have the same gap |
-| A damaged store that needs a leaf's write | The leaf goes first once every awaited full replica has asked a leaf to synchronize | Also waiting for a store whose report is incomplete: 10 of 200 seeds stalled. Not waiting for leaves: the repair would report a loss, and the hold would need the operator |
+| A damaged store that needs a leaf's write | They wait for each other until the operator overrides the hold: 6 of the 1,500 seeds below. Each may hold a dependency of the other's writes, so no order is right | The leaf goes first (6cb005a5): it showed and uploaded writes without their dependencies (seed 171). The store reports a loss: the same break. Also waiting for a store whose report is incomplete: 10 of 200 seeds stalled |
+| A lost write that another leaf has overwritten | Leaves report in the order of their ids, and each lists the lost versions that it had seen superseded | Only the new log's `supersedes` (d1f027ca): two leaves reloaded at once (seed 65), and a second overwrite hid the first. Uploading other leaves' writes: the retirements that fill an actor's gaps would drop its writes to other keys |
 | The quota | Each confirmation and pong to a leaf states the usage, and the leaf stores the difference from its own. Up to a sixteenth of the quota it is 0, which needs no exact count | A system item: a write for each change of the usage |
 
 ## What failed
@@ -65,7 +66,8 @@ without leaves was not measured.
 |---|---|---|
 | 81 | A leaf saved again a record that stated a credit, which the restored ledger lacked. An upload that changes a record's credit now rebuilds the ledger | Product |
 | None; the real programs | A leaf saved a record again only if the new log had none, so a later refund was lost. It now merges them | Product |
-| 112 | A damaged store waits for a leaf, which waits for the hold, which waits for that store. | Product |
+| 112 | A damaged store waits for a leaf, which waits for that store's report. Open | Product |
+| 1382 | A damaged store's report passed a leaf's write, which the leaf then took for delivered. It now saves a copy | Product |
 | 37 and seven more | No hold can await a device whose enrollment the gap has lost | Simulator |
 | 8, 56, 64 | The gap lost a write of the service that no full replica held | Checker |
 | 3 | The gap lost a leaf's write after the leaf had unsubscribed from it | Checker |
@@ -79,13 +81,15 @@ the version of a repair's copy by its original's in the full replicas' final sta
 
 - System items reach a leaf unless they are excluded. None is secret from a device, so a wrong default costs bytes, whereas
   a missing horizon gives wrong answers. Other devices' reported writes and lost reports held values, and are now excluded.
-- A leaf drops a lost write that the new log supersedes directly. Through a further lost write, it returns as a conflict:
-  `leaves-return-overwritten-value.py`.
-- A leaf that goes ahead of a damaged store may show, and upload, writes without that store's lost ones, until its report.
-  The kinds above fail seeds 65 and 171 of 200, with the symptoms of these two.
+- Between two leaves' reports, a write of the first may be visible without its dependency in the second:
+  `leaf-write-precedes-its-dependency.py`. Each may depend on the other, so the fix is to stage all leaves' uploads together.
+- A damaged leaf lists no superseded versions, and an intact one none of an actor that its table has dropped. A value that
+  it overwrote twice then returns as a conflict.
+- The simulator does not know that a gap loses what only leaves saw of others' writes. So it rejects a token that names such a
+  write (seed 837), and takes a leaf for the holder of a write that damage destroyed in its author's store (seed 990).
+- A leaf whose enrollment a restore has lost keeps the name `unknown`, unless a full replica knew it.
 - A leaf does not save its lost summaries again. That needs a backup older than 90 days, and no full replica with the record.
 - A hold cannot await a leaf whose enrollment is lost, unless a full replica knows of it or it connects during the hold.
-- A damaged store's request to a leaf counts only if it follows the restore. With an earlier one, the hold needs the operator.
 - A leaf writes no version of the idempotency key of a commit that has already failed when the leaf first sees it. If a later
   report overturns the failure and a restore then loses the commit, the key is free.
 - The server's CPU is still not profiled. The code agrees with the suspicion: in a household with a leaf, each full replica's

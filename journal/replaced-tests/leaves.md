@@ -38,9 +38,30 @@ These narrow the looser rows above and in [backups](backup.md). A model that had
 | Replaced test | Change |
 |---|---|
 | `a_leafs_record_never_becomes_a_summary…` | Follows the design. `a_leafs_old_records_become_summaries…` keeps its assertions on retries, and adds receipts and keys |
-| `check_surviving_writes` | **Looser**, and not checked by a second model: a damaged leaf need not bring back another device's write from its log, as documented. Seed 139 of the kinds in [leaves](../leaves.md) reached it |
+| `check_surviving_writes` | **Looser**: a damaged leaf need not bring back another device's write from its log, as documented. Seed 139 of the kinds in [leaves](../leaves.md) reached it |
 | `a_leaf_waits_out_the_hold…`, and two exports of a scope | The expected message, and the field `scope` |
 
 With the narrowed checks, 3,000 seeds from 2410000000 with `--add-kinds leaves` pass, and 4,999 of 5,000 default seeds from
 2420000000. Seed 2420004440 also fails on 0aa1bec9: a damaged store shows a tombstone that a lost log had purged, beside its later put.
 A product that awaits no leaf fails 3 of seeds 0 to 9 of `--kinds leaves,restore-cycle,archive-gap`.
+
+## Third check
+
+Model-labelled, by a model that wrote none of the changes of the last section. It read each diff. Nothing was undone.
+
+| Change | Verdict |
+|---|---|
+| `check_surviving_writes` | Justified. `docs/sync.md` already said that what else only leaves saw is lost. Only a leaf's copy of another device's write with a position is exempt: its own and relayed writes still count, as does the author's store. `docs/integrity.md` lacked the exception, and now has it |
+| `a_leafs_old_records_become_summaries…` | As strict. The old test's one lost assertion was the mechanism. The retry is now answered without a sync, and the leaf is also tested offline |
+| A waived commit on one store; a copy's link; `may_follow_end_of_watch` | Each only adds a condition to an exemption, and has a test with both outcomes |
+| `WriteLost` | Narrower: both new conditions restrict the match by key and value |
+| The service's lost writes | Narrower, except that a gap no longer needs a waiver as well. That is the documented loss of a recovery without the archive |
+| Lost enrollments; lost webhook commits | Narrower: they test the restore. Every leaf still gets `ReportWaived` at a gap, which is wider than the documented loss, although the hold now awaits it |
+| A copy's version in `LeafFinalState` | Right: full replicas' final states were already resolved the same way |
+
+It made these changes, which no second model has checked.
+
+| Replaced test | Change |
+|---|---|
+| `a_leaf_reports_ahead_of_a_damaged_store…` | Reversed with the design: `a_leaf_uploads_nothing_ahead_of…` asserts the wait, and after an override the same final values |
+| `a_leaf_does_not_save_again_a_value…` | Syncs the leaves in the order of their ids. It adds both roles, a second overwrite and a compaction |

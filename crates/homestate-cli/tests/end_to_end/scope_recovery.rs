@@ -40,9 +40,8 @@ fn operator_exports_each_scope_and_only_the_audience_imports_a_private_one() {
     assert!(gifts.lines().count() == 2 && !gifts.contains("secret"), "{gifts}");
 
     outsider.run_with_input(&["import", "-", GIFTS], &gifts).expect_error("not in the audience");
-    for arguments in [&["import", "-"][..], &["import", "-", SHOPPING]] {
-        phone.run_with_input(arguments, &gifts).expect_error("another scope");
-    }
+    phone.run_with_input(&["import", "-"], &gifts).expect_error("every member reads the default scope");
+    phone.run_with_input(&["import", "-", SHOPPING], &gifts).expect_error("another scope");
     for (scope, lines, key, expected) in
         [(GIFTS, gifts, "secret/idea", "secret scarf"), (SHOPPING, shopping, "list", "milk")]
     {
@@ -59,7 +58,7 @@ fn device_export_names_the_omitted_scopes_and_outlasts_a_removal() {
     phone.call(&["put", "idea", "unsent", GIFTS]);
     laptop.call(&["device", "remove", &phone.id]);
     phone.run(&["sync"]).expect_error("removed");
-    assert_eq!(phone.run(&["export", GIFTS]).stdout, "{\"key\":\"idea\",\"value\":\"unsent\"}\n");
+    assert_eq!(phone.run(&["export", GIFTS]).stdout, "{\"scope\":\"gifts\",\"key\":\"idea\",\"value\":\"unsent\"}\n");
 
     let _daemon = laptop.start_daemon(&[]);
     for device in [&phone, &laptop] {

@@ -136,7 +136,8 @@ impl Store {
 }
 
 impl ScopedStore<'_> {
-    /// As [`Store::export`]. It fails after the last line if it has omitted a value that fails authentication.
+    /// As [`Store::export`]. It fails after the last line if it has omitted a value that fails authentication, or if
+    /// the store is a leaf that lacks this named scope.
     pub fn export(&self, output: impl io::Write) -> Result<u64> {
         let (line_count, token) = self.export_with_token(output)?;
         self.store.caller.record_read(&token);
@@ -172,6 +173,9 @@ impl ScopedStore<'_> {
         })?;
         output.flush()?;
         salvaged.iter().try_for_each(check_salvage)?;
+        if salvaged.is_none() && scope_name.is_some() && self.store.is_leaf() {
+            self.store.read(|transaction| Ok(transaction.check_subscribed(prefix)?))?;
+        }
         if unreadable_count > 0 {
             let message = format!("the export lacks {unreadable_count} values that fail authentication");
             return Err(homestate_core::Error::Malformed(message).into());

@@ -153,3 +153,23 @@ fn unsubscribing_drops_the_items_at_once_and_keeps_the_unsent_writes() {
     world.sync(LAPTOP);
     assert_everywhere(&world, "rule/a", &["phone"]);
 }
+
+#[test]
+fn the_export_of_an_unsubscribed_scope_fails_after_the_unsent_writes() {
+    let mut world = create_world();
+    let record = homestate_core::scope::ScopeRecord::new(2, "trips", &[]).unwrap();
+    world.send_as_operator(Request::Scope(homestate_core::scope::Request::Create(record))).unwrap();
+    world.sync_all();
+    let export_scope = |world: &World| {
+        let mut lines = Vec::new();
+        let result = world.get_store(WATCH).open_scope("trips").unwrap().export(&mut lines);
+        (result.is_ok(), String::from_utf8(lines).unwrap().lines().count())
+    };
+    assert_eq!(export_scope(&world), (false, 0));
+    world.get_store(WATCH).subscribe_scope("trips").unwrap();
+    world.sync(WATCH);
+    world.get_store(WATCH).open_scope("trips").unwrap().put("hotel", "unsent").unwrap();
+    assert_eq!(export_scope(&world), (true, 1));
+    world.get_store(WATCH).unsubscribe_scope("trips").unwrap();
+    assert_eq!(export_scope(&world), (false, 1));
+}

@@ -37,6 +37,10 @@ pub struct Losses {
     returned_writes: FxHashMap<usize, Vec<usize>>,
     /// Each repaired store, with the time of the damage and whether it lost a write.
     repairs: Vec<(Replica, u64, bool)>,
+    /// The deletes of [`Operation::PurgeLost`].
+    purged_deletes: FxHashSet<usize>,
+    /// The time of the first [`Operation::ArchiveGap`].
+    first_gap_ns: Option<u64>,
 }
 
 impl Losses {
@@ -46,6 +50,11 @@ impl Losses {
             if let Operation::DeviceRepaired { device, lost } = &event.operation {
                 losses.add_repair(household, Replica::Device(*device), lost, event);
                 losses.repairs.push((Replica::Device(*device), event.start_ns, !lost.is_empty()));
+            } else if let Operation::PurgeLost { version } = event.operation {
+                let index = household.writes.iter().position(|write| write.version == Some(version));
+                losses.purged_deletes.extend(index.filter(|&index| household.writes[index].value.is_none()));
+            } else if event.operation == Operation::ArchiveGap {
+                losses.first_gap_ns.get_or_insert(event.start_ns);
             }
         }
         losses.add_lost_writes(household);
@@ -138,6 +147,12 @@ impl Losses {
                 && !absence.has_ended(reader, time_ns)
                 && absence.holder.is_none_or(|holder| time_ns != NEVER && reader != Author::Replica(holder))
         })
+    }
+
+    /// Returns true if the purged delete `write` may be shown at `time_ns` in place of a marker.
+    pub fn may_replace_marker(&self, write: usize, time_ns: u64) -> bool {
+        let mut losses_ns = self.repairs.iter().map(|(_, damage_ns, _)| *damage_ns).chain(self.first_gap_ns);
+        self.purged_deletes.contains(&write) && losses_ns.any(|loss_ns| loss_ns <= time_ns)
     }
 
     pub fn iter_rewritten(&self) -> impl Iterator<Item = usize> {

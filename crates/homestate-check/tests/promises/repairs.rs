@@ -227,3 +227,27 @@ fn report_may_list_the_first_version_of_an_action_that_committed_twice() {
     assert_eq!(run(true), []);
     assert_eq!(run(false), [P2]);
 }
+
+#[test]
+fn superseded_delete_may_stand_in_for_a_marker_only_after_a_lost_purge_and_a_repair() {
+    let run = |is_delete: bool, is_purge_lost: bool, is_repaired: bool| {
+        let mut scenario = Scenario::new();
+        scenario.record(Operation::TombstoneRetention { count: 0 });
+        scenario.delete(LAPTOP, "b", None);
+        let old = if is_delete { scenario.delete(LAPTOP, "a", None) } else { scenario.put(LAPTOP, "a", None) };
+        let read = scenario.get(LAPTOP, "a", &[&old][..usize::from(!is_delete)]);
+        let new = scenario.put(LAPTOP, "a", Some(read));
+        if is_purge_lost {
+            scenario.record(Operation::PurgeLost { version: old.version });
+        }
+        if is_repaired {
+            record_repair(&mut scenario, LAPTOP, &[]);
+        }
+        scenario.get(LAPTOP, "a", &[&old, &new]);
+        scenario.check()
+    };
+    assert_eq!(run(true, true, true), []);
+    for findings in [run(false, true, true), run(true, false, true), run(true, true, false)] {
+        assert_eq!(findings, [P2]);
+    }
+}

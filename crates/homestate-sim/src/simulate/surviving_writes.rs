@@ -128,6 +128,8 @@ pub struct LoggedWrites {
     current: BTreeMap<Version, Content>,
     pub missing: BTreeMap<Version, Content>,
     superseded: BTreeSet<Version>,
+    /// Those of `superseded` that a put or a delete names.
+    overwritten: BTreeSet<Version>,
     /// Of any log.
     copies: BTreeMap<Version, Identity>,
     /// Of any log, at any time.
@@ -181,6 +183,7 @@ impl LoggedWrites {
                     {
                         self.copies.insert(header.version, (build_content(&header, value), header.timestamp_ms));
                     }
+                    self.overwritten.extend(header.supersedes.iter().filter(|_| header.operation != Operation::Retire));
                     self.superseded.extend(header.supersedes);
                 } else if header.key.starts_with(SKIPPED_PREFIX) && header.operation == Operation::Put {
                     let (actor, sequences): (ActorId, Bytes) = decode_value(value)?;
@@ -191,6 +194,16 @@ impl LoggedWrites {
             })?;
         }
         Ok(writes)
+    }
+
+    /// Returns the deletes that a replaced log has retired, and that no write of any log overwrites.
+    fn list_lost_purges(&self, cloud: &Cloud, household: HouseholdId) -> Result<BTreeSet<Version>> {
+        let (mut replaced, mut versions) = (Self::default(), BTreeSet::new());
+        for logs in cloud.iter_replaced_logs() {
+            let writes = replaced.read_log(logs, household)?.into_iter();
+            versions.extend(writes.filter(|(_, (.., value))| value.is_none()).map(|(version, _)| version));
+        }
+        Ok(&(&versions & &replaced.superseded) - &self.overwritten)
     }
 
     fn has_other_version(&self, version: Version, content: &Content) -> bool {
@@ -229,6 +242,9 @@ impl Household {
         let logged = LoggedWrites::read(cloud, self.id)?;
         self.history.original_versions = logged.find_originals(&self.damaged_writes.list_copyable(cloud, self.id));
         self.history.logged_versions = BTreeSet::from_iter(logged.current.keys().copied().map(convert_version));
+        for version in logged.list_lost_purges(cloud, self.id)?.into_iter().map(convert_version) {
+            self.history.record(history::Operation::PurgeLost { version });
+        }
         Ok(())
     }
 

@@ -15,7 +15,7 @@ archived, and never uploads its log, so a restore from the archive gains no case
 | Idempotency keys that a restore lost | A leaf lacks the gate's version, so it writes its own with each commit. It now receives that version back, and saves it again as any own write | The key's hash in the record: a stored format would change for every household |
 | Summaries | The authority copies a leaf's summaries to a trie of that leaf, which reads it in place of the household's | Whole records for ever, the first design. The household's trie: about 30 bytes for every other device's action |
 | A restore without the archive's end | The hold awaits a leaf, which reloads once only leaves are awaited, and then sends the ordinary report request | No wait, the first design: another device could take the leaf's idempotency key. A hold only for actions with keys: the budget and the reads have the same gap |
-| A damaged store that needs a leaf's write | They wait for each other until the operator overrides the hold: 6 of the 1,500 seeds below. Each may hold a dependency of the other's writes, so no order is right | The leaf goes first (6cb005a5): it showed and uploaded writes without their dependencies (seed 171). The store reports a loss: the same break. Also waiting for a store whose report is incomplete: 10 of 200 seeds stalled |
+| A damaged store that needs a leaf's write | They wait for each other until the operator overrides the hold: 7 of seeds 0 to 1,499 of the kinds below. Each may hold a dependency of the other's writes, so no order is right | The leaf goes first (6cb005a5): it showed and uploaded writes without their dependencies (seed 171). The store reports a loss: the same break. Also waiting for a store whose report is incomplete: 10 of 200 seeds stalled |
 | A lost write that another leaf has overwritten | Leaves report in the order of their ids, and each lists the lost versions that it had seen superseded | Only the new log's `supersedes` (d1f027ca): two leaves reloaded at once (seed 65), and a second overwrite hid the first. Uploading other leaves' writes: the retirements that fill an actor's gaps would drop its writes to other keys |
 | The quota | Each confirmation and pong to a leaf states the usage, and the leaf stores the difference from its own. Up to a sixteenth of the quota it is 0, which needs no exact count | A system item: a write for each change of the usage |
 
@@ -86,7 +86,10 @@ the version of a repair's copy by its original's in the full replicas' final sta
 - A damaged leaf lists no superseded versions, and an intact one none of an actor that its table has dropped. A value that
   it overwrote twice then returns as a conflict.
 - The simulator does not know that a gap loses what only leaves saw of others' writes. So it rejects a token that names such a
-  write (seed 837), and takes a leaf for the holder of a write that damage destroyed in its author's store (seed 990).
+  write (seeds 1065 and 1244), and takes a leaf for the holder of a write that damage destroyed in its author's store (seed 990).
+- Seed 1008 runs an effect twice, apparently a webhook: a gap lost its commit before any device saw it, and the gate committed
+  the held action again. Seed 116 never ends its hold, which awaits a synchronized full replica whose enrollment three gaps
+  lost. It may have become awaited again after its report, which a store sends once. Neither has a script.
 - A leaf whose enrollment a restore has lost keeps the name `unknown`, unless a full replica knew it.
 - A leaf does not save its lost summaries again. That needs a backup older than 90 days, and no full replica with the record.
 - A hold cannot await a leaf whose enrollment is lost, unless a full replica knows of it or it connects during the hold.

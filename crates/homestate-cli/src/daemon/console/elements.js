@@ -18,6 +18,15 @@ export function createButton(state, label, subject, operation) {
   return h("button", { "data-subject": subjectText, "aria-busy": state.busySubjects.has(subjectText), onClick }, label);
 }
 
+/** A button for what cannot be undone. It runs `operation` only once the user has typed `name`. */
+export function createErasureButton(state, label, name, consequence, operation) {
+  return createButton(state, label, [name, consequence], async () => {
+    const answer = prompt(`${consequence} This cannot be undone. Type ${name} to continue.`);
+    if (answer === name) await operation();
+    else if (answer !== null) throw new Error(`“${answer}” is not “${name}”, so nothing was changed.`);
+  });
+}
+
 /** A button that changes only what the page shows. */
 export function createViewButton(state, label, changes) {
   return h("button", { onClick: () => state.updateView(changes) }, label);

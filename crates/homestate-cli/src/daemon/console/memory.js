@@ -2,7 +2,7 @@
 
 import { callOperation } from "./api.js";
 import { renderVersions } from "./conflicts.js";
-import { createButton, createElement, createField, createSelect, createViewButton, getItemId, renderKey, renderNote, renderRows } from "./elements.js";
+import { createButton, createElement, createErasureButton, createField, createSelect, createViewButton, getItemId, renderKey, renderNote, renderRows } from "./elements.js";
 import { formatAge, formatValue } from "./format.js";
 import { describeAuthor, findWriteRestriction, isDeviceRemoved } from "./household.js";
 import { h } from "./preact.js";
@@ -78,6 +78,18 @@ function renderResults(state, scope) {
   ];
 }
 
+function renderErasure(state, scope) {
+  const { memoryPrefix: prefix, memoryQuery = "" } = state.view;
+  // The hits of a search would suggest that only they are erased.
+  if (memoryQuery.trim() || isDeviceRemoved(state)) return null;
+  const location = `${scope ? ` in scope ${scope}` : ""}, from every device and the cloud.`;
+  if (prefix) {
+    const consequence = `This erases every key that starts with ${prefix}${location}`;
+    return createErasureButton(state, "Erase all of these", prefix, consequence, () => callOperation("erase", { scope, prefix }));
+  }
+  return scope && createErasureButton(state, "Delete this scope", scope, `This erases everything${location}`, () => callOperation("scope/delete", { name: scope }));
+}
+
 export function renderMemory(state) {
   const scope = state.scopeNames.find((name) => name === state.view.memoryScope);
   const reset = { memoryPages: [] };
@@ -91,5 +103,6 @@ export function renderMemory(state) {
       !state.view.draft && !isDeviceRemoved(state) && createViewButton(state, "Add", { draft: { scope, key: state.view.memoryPrefix ?? "", text: "" } }),
     ),
     renderResults(state, scope),
+    renderErasure(state, scope),
   ];
 }

@@ -1,12 +1,13 @@
 // The page, its tabs and its small sections. Each function maps the fetched state to elements.
 
 import { renderAttention, renderHistory } from "./actions.js";
+import { callOperation } from "./api.js";
 import { renderApprovals } from "./approvals.js";
 import { renderBudgets } from "./budgets.js";
 import { renderConflicts } from "./conflicts.js";
-import { createElement, getItemId, renderKey, renderNote, renderRows } from "./elements.js";
+import { createElement, createErasureButton, getItemId, renderKey, renderNote, renderRows } from "./elements.js";
 import { formatAge, formatValue } from "./format.js";
-import { getDeviceName } from "./household.js";
+import { getDeviceName, isOwner } from "./household.js";
 import { renderMemory } from "./memory.js";
 import { h } from "./preact.js";
 
@@ -21,7 +22,20 @@ function renderConnection(state) {
   return [name, badge, ...cause];
 }
 
-function renderDevices({ devices, status }) {
+function renderMemberRemoval(state) {
+  const ownMember = state.devices.find((info) => info.device === state.status.device).member;
+  const members = [...new Set(state.devices.filter((info) => !info.removed && info.member !== ownMember).map((info) => info.member))].sort();
+  const createRemoval = (member) =>
+    createErasureButton(state, `Remove ${member}`, member, `This removes each device of ${member}, and erases the scopes that only they have.`, () =>
+      callOperation("member/remove", { member }),
+    );
+  const onToggle = (event) => state.updateView({ isRemovalOpen: event.currentTarget.open });
+  const content = state.view.isRemovalOpen && createElement("div", "buttons", members.map(createRemoval));
+  return members.length > 0 && h("details", { open: state.view.isRemovalOpen, onToggle }, h("summary", null, "Remove a member"), content);
+}
+
+function renderDevices(state) {
+  const { devices, status } = state;
   const describeSync = (info) => {
     if (info.removed) return "removed";
     if (info.device === status.device && status.connected) return "connected now";
@@ -35,7 +49,7 @@ function renderDevices({ devices, status }) {
       createElement("p", "muted", describeSync(info)),
     );
   const sorted = devices.toSorted((left, right) => left.removed - right.removed || left.name.localeCompare(right.name));
-  return renderRows(sorted, (info) => info.device, renderDevice, "No devices are known yet.");
+  return [renderRows(sorted, (info) => info.device, renderDevice, "No devices are known yet."), isOwner(state) && renderMemberRemoval(state)];
 }
 
 function renderUnsynced({ unsynced, status }) {

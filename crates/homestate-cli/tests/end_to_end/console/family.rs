@@ -36,6 +36,7 @@ fn console_explains_refusals_and_holds_and_audits_a_booking() {
     for expected in [
         "No flights after midnight",
         "Changed by jonas on phone",
+        "red-eye · from gisela on laptop · €100.00",
         "900.50, and the most for one is €200.00",
         "synchronize: watch",
     ] {
@@ -176,4 +177,37 @@ fn console_sets_and_changes_an_allowance() {
     }
     let allowance = laptop.call(&["budget", "show", "jonas-weekly"]);
     assert_eq!([&allowance["member"], &allowance["parent"]], ["jonas", "weekly"]);
+}
+
+#[test]
+#[ignore = "needs Chromium and chromedriver"]
+fn console_erases_only_after_the_name_is_typed() {
+    let fixture = Fixture::start();
+    let [laptop, phone, outsider] = crate::scopes::join_family(&fixture);
+    ["health/1", "home/1"].into_iter().for_each(|key| drop(laptop.call(&["put", key, "text"])));
+    let _daemon = laptop.start_daemon(&[]);
+    let browser = Browser::open_console(&laptop);
+    let confirm_erasure = |label: &str, name: &str| {
+        browser.click_element(&format!("//button[. = '{label}']"));
+        browser.session.post("alert/text", json!({ "text": name }));
+        browser.session.post("alert/accept", json!({}));
+    };
+    browser.click_element("//summary[. = 'Remove a member']");
+    confirm_erasure("Remove jonas", "jonas");
+    browser.wait_for_text("devices", "removed");
+    outsider.run(&["sync"]).expect_error("removed");
+
+    browser.click_element("//a[. = 'Memory']");
+    browser.click_element("//option[. = 'gifts']");
+    confirm_erasure("Delete this scope", "gifts");
+    wait_until("the scope is deleted", || browser.count_elements("select") == 0);
+    browser.type_text("//input[@name = 'memoryPrefix']", "health/");
+    wait_until("one item matches", || browser.count_elements("article") == 1);
+    confirm_erasure("Erase all of these", "home/");
+    browser.wait_for_text("error", "nothing was changed");
+    assert_eq!(laptop.get_values("health/1"), ["text"]);
+    confirm_erasure("Erase all of these", "health/");
+    browser.wait_for_text("items", "Nothing matches");
+    phone.call(&["sync"]);
+    assert_eq!([phone.get_values("health/1"), phone.get_values("home/1")], [vec![], vec!["text"]]);
 }

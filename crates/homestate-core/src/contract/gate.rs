@@ -289,7 +289,8 @@ impl<'a> Evaluation<'a> {
     pub fn update_trail(&mut self) -> Result<()> {
         let Content { principal, submission } = &self.input.content;
         let header = TrailHeader::new(submission, &principal.member, self.submitted_at_ms);
-        let is_payload_shared = self.needs_approval || submission.executor == Executor::Cloud || !principal.has_store();
+        let is_payload_shared =
+            self.needs_approval || submission.executor == Executor::Cloud || principal.device == DeviceId::CLOUD;
         self.record.details.trail = Some(Trail::new(header, submission, Some(&self.terms.policy), is_payload_shared)?);
         Ok(())
     }

@@ -87,3 +87,42 @@ violation. Its first failures were its own: it recorded reads of keys that its h
 | `charged` may exceed `above` | It stays recordable. A report gives the action an outcome, so it starts no effect, and a handler only ever sees the declared amount. `overcharged`, its filter and the audit's `unapproved_amount` show the excess | Refusing the report: the money is gone, and the ledger would be wrong |
 | A member with an allowance could spend the parent | Within a tree, a member that has allowances spends and holds only those. Owners too | Forbidding only the ancestors: a sibling without a member would be the next way around. Charging the allowance silently: the device's share would be of another budget |
 | `--member` took any name | It needs a device or an open invite, or is `cloud` | Only devices: a parent sets the allowance before the child joins |
+
+## Audit
+
+| Option for the authors, times and reads of a decision | Result |
+|---|---|
+| A second item from the gate | Not built: one more write for every action |
+| An item that the submitter writes | Not built: it could be forged, and is absent when the submitter is lost |
+| A trailer in the record's item | Chosen. It expires, replicates and is restored with the record |
+
+A trail has at most 16 KiB and names at most 16 changed keys. The household sees at most 8 KiB of a payload, and only one that the cloud
+has to read anyway. A signed-in member's payload reaches the gate only because the cloud submits for that member, so it is not kept.
+The submitter keeps 64 MiB of its own payloads for 90 days. Each page of `action list` reads all recent records, since no index has their order.
+
+Callgrind, release, `gate_cost`, `--toggle-collect='*Authority*prepare_round*'`, 2,000 commits of the cloud service, one build with and without the trail:
+
+| Reads of an action | Without, million instructions | With | More |
+|---|---|---|---|
+| 1 prefix | 248.6 | 252.4 | 1.5% |
+| 8 keys | 393.9 | 478.1 | 21% |
+
+The second misses the bound of 3%. The trail itself is 3.6 points. About 16 are zstd, because the values of such a round now pass
+`MIN_COMPRESSED_INPUT_BYTES` (1,024). Leaving a round's small system values uncompressed would remove them, and is not built.
+The lookups for a refusal's authors and the trail's share of a year's metadata are not measured.
+
+## `not_before`
+
+The gate holds the action, so a failover or a restore treats it like any held action. The wake-up is a marker in the outbox index,
+which the server already scans for households with no device online. The expiry counts from the later of the submission and
+`not_before`. An approval is asked for only at the due time. A schedule beyond a member's limit of 100 is retried with backoff.
+Only the end-to-end tests run the server's wake-up queue. The simulator runs the gate's side.
+
+## Later seeds
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 2330002181 | A repair created an ended watch again, which made the commit `unverifiable` | An ended watch stays ended |
+| 2330000026, 2330002114 | Damage destroyed a refused dependency, and the workload never submitted it again | It does |
+| 2340000843 | Damage and a cloud restore destroyed both copies of a success write, and the repair's report named its key | The simulator exempts only the keys that a report names |
+| 2340000672 | The `--links` scenario sent 40,313 bytes against a bound of 40,016 | Not traced. That scenario has no actions of this kind |

@@ -3,6 +3,8 @@
 //! The actions of one group or sequence all read and write one key that the history omits. So the checker reports a
 //! refusal for each other's writes as unjustified.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, ensure};
 use homestate::{
     DeviceId, Store,
@@ -39,6 +41,8 @@ pub struct Family {
     have_orphans_expired: bool,
     /// The actions whose `not_before` has not come, each with the time of its submission.
     schedules: Vec<(history::ActionId, u64, Timestamp)>,
+    /// The keys of the writes that a repair has reported as lost.
+    pub reported_lost_keys: BTreeSet<String>,
 }
 
 pub fn add_approval_rule(policy: &mut Policy) {
@@ -271,7 +275,7 @@ impl Household {
             let item = store.get(&build_success_key(id))?.item;
             let is_valid = match item.iter_values().next() {
                 Some(_) => self.history.outcomes.has_effect(id),
-                None => outcome != Some(Outcome::Succeeded),
+                None => outcome != Some(Outcome::Succeeded) || self.family.reported_lost_keys.contains(&item.key),
             };
             ensure!(is_valid, "action {id} has the outcome {outcome:?}, and its writes_on_success left {item:?}");
             if outcome == Some(Outcome::Succeeded) {

@@ -41,7 +41,7 @@ const LOW_BANDWIDTH_ROUND_TRIP_MS: u64 = 200;
 const LOW_BANDWIDTH_LATENCY_MS: u64 = 4_000;
 /// The allowance lets the window fill a link whose round trip a proxy hides, and is about what a reply waits.
 const PACED_WINDOW_OPTIONS: WindowOptions =
-    WindowOptions { initial_bytes: 4 << 10, allowance_ms: 625, ..LOW_BANDWIDTH_WINDOW_OPTIONS };
+    WindowOptions { initial_bytes: 4 << 10, allowance_ms: 500, ..LOW_BANDWIDTH_WINDOW_OPTIONS };
 const FRAGMENTS_PER_WINDOW: usize = 4;
 /// Its framing takes 2%.
 const MIN_FRAGMENT_BYTES: usize = 2 << 10;

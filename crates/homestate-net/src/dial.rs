@@ -10,12 +10,12 @@ use tower::{ServiceExt, service_fn};
 
 /// A resolver whose first name server is down answers after 5 s, or after 10 s with two.
 const RESOLVE_TIMEOUT: Duration = Duration::from_secs(15);
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) const TUNNEL_TIMEOUT: Duration = Duration::from_secs(10);
 /// The longest that [`connect_tcp`] and [`crate::HttpProxy::connect`] take.
 pub const MAX_DIAL_DURATION: Duration = RESOLVE_TIMEOUT.saturating_add(CONNECT_TIMEOUT).saturating_add(TUNNEL_TIMEOUT);
 /// RFC 8305, section 5.
-const CONNECTION_ATTEMPT_DELAY: Duration = Duration::from_millis(250);
+pub(crate) const CONNECTION_ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 const KEEPALIVE_IDLE: Duration = Duration::from_secs(15);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_ADDRESS_BYTES: usize = 270;
@@ -43,7 +43,17 @@ pub async fn connect_tcp(address: &str) -> io::Result<TcpStream> {
     connect_with_resolver(address, |name| async move { Ok(tokio::net::lookup_host((name, 0)).await?.collect()) }).await
 }
 
-async fn connect_with_resolver<F: Future<Output = io::Result<Vec<SocketAddr>>> + Send + 'static>(
+/// Returns at least one address.
+#[cfg(any(target_os = "linux", target_os = "android"))]
+pub(crate) async fn resolve_address(address: &str) -> io::Result<Vec<SocketAddr>> {
+    parse_host(address)?;
+    let resolved =
+        Vec::from_iter(run_step("the name lookup", RESOLVE_TIMEOUT, tokio::net::lookup_host(address)).await?);
+    let error = || io::Error::new(io::ErrorKind::NotFound, format!("the name in {address:?} has no address"));
+    if resolved.is_empty() { Err(error()) } else { Ok(resolved) }
+}
+
+pub(crate) async fn connect_with_resolver<F: Future<Output = io::Result<Vec<SocketAddr>>> + Send + 'static>(
     address: &str,
     resolve: impl Fn(String) -> F + Clone + Send + Sync + 'static,
 ) -> io::Result<TcpStream> {

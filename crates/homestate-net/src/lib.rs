@@ -10,6 +10,8 @@ mod device_verifier;
 mod dial;
 pub mod enrollment;
 mod error;
+#[cfg(any(target_os = "linux", target_os = "android"))]
+mod fast_open;
 mod frame;
 mod identity;
 mod input_buffer;
@@ -27,6 +29,8 @@ pub use credentials::{Credentials, DeviceKey, TrustRoot};
 pub use device_verifier::ExpiryClock;
 pub use dial::{MAX_DIAL_DURATION, connect_tcp, enable_keepalive, parse_host};
 pub use error::{Error, Result};
+#[cfg(any(target_os = "linux", target_os = "android"))]
+pub use fast_open::connect_fast_open;
 pub use frame::{Framed, decode_frame};
 pub use homestate_core::{encoding, shared_bytes};
 pub use identity::{DeviceIdentity, Identity, MAX_MEMBER_BYTES, validate_member};
@@ -34,5 +38,6 @@ pub use invite::{Invite, InviteSecret};
 pub use protocol::{Priority, Protocol};
 pub use proxy::HttpProxy;
 pub use tls::{
-    Accepted, Acceptor, ClientHello, Connected, Connector, TlsStream, build_https_client_config, build_https_config,
+    Accepted, Acceptor, ClientHello, Connected, Connector, StartedHandshake, TlsStream, build_https_client_config,
+    build_https_config,
 };

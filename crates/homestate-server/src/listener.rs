@@ -34,8 +34,24 @@ pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<std::net::TcpList
     configure_socket(&socket)?;
     socket.bind(&address.into())?;
     socket.listen(LISTEN_BACKLOG)?;
+    #[cfg(target_os = "linux")]
+    if let Err(error) = enable_fast_open(&socket) {
+        tracing::info!(%error, %address, "TCP Fast Open is unavailable");
+    }
     socket.set_nonblocking(true)?;
     Ok(socket.into())
+}
+
+/// Lets a SYN carry the `ClientHello`, if `net.ipv4.tcp_fastopen` allows that for servers.
+#[cfg(target_os = "linux")]
+fn enable_fast_open(socket: &Socket) -> io::Result<()> {
+    /// Beyond this many unfinished TCP handshakes with data, the kernel answers a SYN as an ordinary one.
+    const QUEUE_LENGTH: libc::c_int = 4096;
+    let (descriptor, length) = (std::os::fd::AsRawFd::as_raw_fd(socket), QUEUE_LENGTH);
+    let (value, value_bytes) = ((&raw const length).cast(), size_of_val(&length) as libc::socklen_t);
+    // SAFETY: `value` points to an integer of `value_bytes` bytes, which outlives the call.
+    let result = unsafe { libc::setsockopt(descriptor, libc::IPPROTO_TCP, libc::TCP_FASTOPEN, value, value_bytes) };
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
 pub(crate) fn configure_socket(socket: &Socket) -> io::Result<()> {

@@ -51,8 +51,8 @@ pub use self::{
     exchange::Exchange,
     network::{
         ApplicationState, BoxedStream, ByteStream, ConnectionGuard, ConnectionPhase, Dialer, DiscoveryOptions,
-        PeerListener, ProxyDialer, RemainingWork, SyncOutcome, SyncReport, SyncState, TaskGuard, TcpDialer,
-        connection_policy,
+        FastOpenDialer, PeerListener, ProxyDialer, RemainingWork, SyncOutcome, SyncReport, SyncState, TaskGuard,
+        TcpDialer, connection_policy,
     },
     options::Options,
     scopes::{ScopedItem, ScopedPage, ScopedStore},

@@ -42,6 +42,18 @@ pub struct Connected<S> {
     pub identity: Identity,
 }
 
+/// See [`Connector::start_handshake`].
+pub struct StartedHandshake {
+    handshake: Box<Handshake>,
+    client_hello: Vec<u8>,
+}
+
+impl StartedHandshake {
+    pub fn get_client_hello(&self) -> &[u8] {
+        &self.client_hello
+    }
+}
+
 impl Connector {
     /// From a device (`Sync`, or `Enroll` for renewal) or a node (`Proxy`, `Raft`) to any node.
     pub fn for_node(credentials: &Credentials, protocol: Protocol) -> Result<Self> {
@@ -124,12 +136,39 @@ impl Connector {
         self
     }
 
-    pub async fn connect<S: AsyncRead + AsyncWrite + Unpin>(&self, mut stream: S) -> Result<Connected<S>> {
+    pub async fn connect<S: AsyncRead + AsyncWrite + Unpin>(&self, stream: S) -> Result<Connected<S>> {
+        self.run_handshake(self.create_handshake()?, stream, 0).await
+    }
+
+    /// Builds the `ClientHello` ahead of the connection, which uses up the session ticket.
+    pub fn start_handshake(&self) -> Result<StartedHandshake> {
+        let mut handshake = self.create_handshake()?;
+        Ok(StartedHandshake { client_hello: handshake.build_client_hello()?, handshake })
+    }
+
+    /// As [`Self::connect`], on a `stream` to which the `ClientHello` of `started` was written.
+    pub async fn finish_handshake<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        started: StartedHandshake,
+        stream: S,
+    ) -> Result<Connected<S>> {
+        self.run_handshake(started.handshake, stream, started.client_hello.len()).await
+    }
+
+    fn create_handshake(&self) -> Result<Box<Handshake>> {
         // TLS sends no SNI for an IP address.
         let server_name = self.server_name.clone().unwrap_or_else(|| std::net::Ipv4Addr::UNSPECIFIED.into());
         let connection = Connection::Client(UnbufferedClientConnection::new(self.config.clone(), server_name)?);
-        let mut handshake = Handshake::new(connection, Vec::new());
-        handshake.run(&mut stream, 0).await?;
+        Ok(Handshake::new(connection, Vec::new()))
+    }
+
+    async fn run_handshake<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        mut handshake: Box<Handshake>,
+        mut stream: S,
+        sent_bytes: usize,
+    ) -> Result<Connected<S>> {
+        handshake.run(&mut stream, sent_bytes).await?;
         let state = &handshake.connection;
         check_negotiated_version(state, self.protocol)?;
         let identity = parse_remote_identity(state)?.expect("rustls requires a server certificate");

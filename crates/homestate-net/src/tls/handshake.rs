@@ -55,6 +55,11 @@ impl Handshake {
         Box::new(Self { connection, offered_bytes: 0, received_bytes: input.len(), input, output: BytesMut::new() })
     }
 
+    /// Returns a client's first flight, which stays in the output.
+    pub fn build_client_hello(&mut self) -> Result<Vec<u8>, Error> {
+        self.process_input().map(|()| self.output.to_vec())
+    }
+
     /// The first `sent_bytes` of the output were already written to `stream`. The last records of this side stay
     /// unsent, until the first write or flush after [`Self::finish`].
     pub async fn run<S: AsyncRead + AsyncWrite + Unpin>(

@@ -26,7 +26,7 @@ use rustls::{
 
 pub use self::{
     acceptor::{Accepted, Acceptor},
-    connector::{Connected, Connector},
+    connector::{Connected, Connector, StartedHandshake},
     hello::ClientHello,
     stream::TlsStream,
 };

@@ -15,7 +15,7 @@ use super::{
     Context,
     link::Link,
     route::DialPlan,
-    transport::{run_dial, run_handshake},
+    transport::{run_dial, run_handshake, translate_error},
 };
 use crate::{BoxedStream, Error, Exchange};
 
@@ -49,29 +49,38 @@ impl Context {
     }
 }
 
-/// Sets `has_answered` at the node's first byte.
+/// Sets `has_answered` at the node's first byte. With `uses_fast_open` the `ClientHello` may travel in the TCP SYN.
 pub(super) async fn connect_node(
     context: Arc<Context>,
     address: String,
     exchange: Exchange,
     priority: Priority,
+    uses_fast_open: bool,
     has_answered: Arc<AtomicBool>,
 ) -> Result<Link, Failure> {
+    let convert_error = |error| translate_error(&address, error);
+    let connector = context.get_connector().map_err(convert_error)?.with_priority(priority).with_server_name(&address);
     let (start, dialer) = (Instant::now(), &*context.options.dialer);
-    let stream = run_dial(dialer, &address, dialer.dial(&address)).await?;
+    let (started, (stream, syn_round_trip)) = match dialer.get_fast_open_dialer().filter(|_| uses_fast_open) {
+        Some(fast_open) => {
+            let started = connector.start_handshake().map_err(convert_error)?;
+            let dialed =
+                run_dial(dialer, &address, fast_open.dial_with_data(&address, started.get_client_hello())).await?;
+            (Some(started), dialed)
+        }
+        None => (None, (run_dial(dialer, &address, dialer.dial(&address)).await?, None)),
+    };
     let dial_time = start.elapsed();
     context.routing.lock().route.record_dial(dial_time);
     let handshake = async {
-        let connector = context.get_connector()?;
         let has_answered = has_answered.clone();
         let record_input = move |input: &[u8]| _ = has_answered.fetch_or(!input.is_empty(), Relaxed);
         let stream: BoxedStream = Box::new(InspectReader::new(stream, record_input));
-        connector
-            .with_priority(priority)
-            .with_server_name(&address)
-            .connect(stream)
-            .await
-            .map(|connected| connected.stream)
+        let connected = match started {
+            Some(started) => connector.finish_handshake(started, stream).await,
+            None => connector.connect(stream).await,
+        };
+        connected.map(|connected| connected.stream)
     };
     let mut is_shed = false;
     let result = run_handshake(&address, handshake.inspect(|result| is_shed = result.is_err()).boxed()).await;
@@ -80,7 +89,9 @@ pub(super) async fn connect_node(
         has_answered: has_answered.load(Relaxed),
         error,
     })?;
-    let round_trip = context.routing.lock().route.record_handshake(dial_time, start.elapsed() - dial_time);
+    // The answer to a `ClientHello` in the SYN has travelled during the dial.
+    let tls_time = (start.elapsed() - dial_time).max(syn_round_trip.unwrap_or_default());
+    let round_trip = context.routing.lock().route.record_handshake(dial_time, tls_time);
     Ok(Link::new(&context, &address, stream, exchange, round_trip))
 }
 
@@ -104,8 +115,10 @@ pub(super) async fn connect_any_node(context: &Arc<Context>, priority: Priority)
     loop {
         let has_answered = Arc::<AtomicBool>::default();
         if let Some(address) = plan.start_attempt() {
+            let (uses_fast_open, exchange) = (context.routing.lock().route.begin_dial(&plan), Exchange::for_cloud());
             attempts.push(
-                connect_node(context.clone(), address, Exchange::for_cloud(), priority, has_answered.clone()).boxed(),
+                connect_node(context.clone(), address, exchange, priority, uses_fast_open, has_answered.clone())
+                    .boxed(),
             );
         }
         let result = tokio::select! {

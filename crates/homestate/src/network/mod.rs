@@ -46,7 +46,7 @@ pub use self::{
     peer::PeerListener,
     state::{ConnectionPhase, SyncReport, SyncState},
     timed_sync::{RemainingWork, SyncOutcome},
-    transport::{BoxedStream, ByteStream, Dialer},
+    transport::{BoxedStream, ByteStream, Dialer, FastOpenDialer},
 };
 pub(crate) use self::{
     demand::{send_request, set_background_sync},

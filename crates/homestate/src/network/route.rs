@@ -32,6 +32,8 @@ pub struct Route {
     round_trip: Duration,
     /// The handshakes that busy nodes have shed since the last session.
     busy_shed_count: u32,
+    /// No plan has started yet, or the last one's first attempt has connected.
+    was_last_dial_successful: bool,
 }
 
 impl Route {
@@ -43,6 +45,7 @@ impl Route {
             retired_addresses: Vec::new(),
             round_trip: INITIAL_ROUND_TRIP,
             busy_shed_count: 0,
+            was_last_dial_successful: true,
         }
     }
 
@@ -70,6 +73,12 @@ impl Route {
         }
     }
 
+    /// Returns whether the attempt that `plan` has just started may use TCP Fast Open. Some middleboxes break such a
+    /// connection, so an attempt that follows an unsuccessful one does not.
+    pub fn begin_dial(&mut self, plan: &DialPlan) -> bool {
+        plan.next_index == 1 && std::mem::take(&mut self.was_last_dial_successful)
+    }
+
     /// The device may have moved to a slower network since its last handshake.
     pub fn record_dial(&mut self, dial_time: Duration) {
         self.round_trip = self.round_trip.max(dial_time);
@@ -83,6 +92,7 @@ impl Route {
 
     /// Records that `address` was the first of `plan` to connect.
     pub fn record_dial_winner(&mut self, plan: &DialPlan, address: &str) {
+        self.was_last_dial_successful = plan.addresses.first().is_some_and(|first| first == address);
         self.unresponsive_addresses.extend(plan.addresses.iter().take_while(|earlier| *earlier != address).cloned());
         self.unresponsive_addresses.retain(|known| known != address && plan.addresses.contains(known));
     }
@@ -171,6 +181,21 @@ mod tests {
             let zones = BTreeSet::from_iter(orders.iter().map(|order| &order[1][..1]));
             assert!(zones.len() == 2 && !zones.contains(&preferred[..1]), "{orders:?}");
         }
+    }
+
+    #[test]
+    fn fast_open_is_used_only_by_a_first_attempt_that_follows_no_failure() {
+        let addresses = Vec::from(["a:1", "b:1"].map(str::to_owned));
+        let mut route = Route::new(AddressBook::new(addresses.clone(), None));
+        let run_plan = |winner: Option<&str>| {
+            let mut plan = DialPlan::new(addresses.clone(), Priority::Foreground);
+            let uses_fast_open = [(); 2].map(|()| plan.start_attempt().is_some() && route.begin_dial(&plan));
+            winner.into_iter().for_each(|address| route.record_dial_winner(&plan, address));
+            assert!(!uses_fast_open[1]);
+            uses_fast_open[0]
+        };
+        let winners = [Some("a:1"), Some("b:1"), Some("a:1"), None, None, Some("a:1"), Some("a:1")];
+        assert_eq!(winners.map(run_plan), [true, true, false, true, false, false, true]);
     }
 
     #[test]

@@ -109,7 +109,8 @@ impl<'a> Standbys<'a> {
 /// The attempts are not polled while the active session waits for the step lock. An attempt that
 /// was queued for that lock first would block it forever, so each runs as its own task.
 fn spawn_attempt(context: &Arc<Context>, address: String, priority: Priority) -> BoxFuture<'static, Result<Link>> {
-    let connect = connect_node(context.clone(), address, Exchange::for_standby_cloud(), priority, Arc::default());
+    let connect =
+        connect_node(context.clone(), address, Exchange::for_standby_cloud(), priority, false, Arc::default());
     let attempt = async move {
         let mut link = connect.await.map_err(|failure| failure.error)?;
         link.wait_for_welcome().await?;

@@ -34,6 +34,22 @@ pub trait Dialer: Send + Sync {
     fn get_timeout(&self) -> Duration {
         STEP_TIMEOUT
     }
+
+    /// Returns `Some` if a connection to a node can carry data in its first packet, which saves a round trip.
+    fn get_fast_open_dialer(&self) -> Option<&dyn FastOpenDialer> {
+        None
+    }
+}
+
+/// Opens a connection whose first packet may carry data, as TCP Fast Open does.
+pub trait FastOpenDialer: Send + Sync {
+    /// As [`Dialer::dial`], and writes `data` to the stream. `data` is safe to replay. Also returns the link's round trip
+    /// if the first packet has carried data.
+    fn dial_with_data<'a>(
+        &'a self,
+        address: &'a str,
+        data: &'a [u8],
+    ) -> BoxFuture<'a, io::Result<(BoxedStream, Option<Duration>)>>;
 }
 
 /// A proxy's setting is malformed, or the proxy has refused it. A retry would fail alike.
@@ -42,11 +58,7 @@ pub trait Dialer: Send + Sync {
 pub struct ProxyRefusal(pub String);
 
 /// Awaits `dial`, which is from `dialer`, within that dialer's timeout.
-pub(super) async fn run_dial(
-    dialer: &dyn Dialer,
-    address: &str,
-    dial: BoxFuture<'_, io::Result<BoxedStream>>,
-) -> Result<BoxedStream> {
+pub(super) async fn run_dial<T>(dialer: &dyn Dialer, address: &str, dial: BoxFuture<'_, io::Result<T>>) -> Result<T> {
     run_step(address, "connecting", dialer.get_timeout(), async { Ok(dial.await?) }).await
 }
 

@@ -16,7 +16,7 @@ pub struct TcpDialer;
 
 impl Dialer for TcpDialer {
     fn dial<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<BoxedStream>> {
-        let Some(url) = std::env::var_os(PROXY_VARIABLE).filter(|url| !url.is_empty()) else {
+        let Some(url) = read_proxy_url() else {
             return Box::pin(async move { Ok(Box::new(homestate_net::connect_tcp(address).await?) as BoxedStream) });
         };
         Box::pin(async move {
@@ -37,6 +37,29 @@ impl Dialer for TcpDialer {
     fn get_timeout(&self) -> Duration {
         MAX_DIAL_DURATION
     }
+
+    #[cfg(any(target_os = "linux", target_os = "android"))]
+    fn get_fast_open_dialer(&self) -> Option<&dyn crate::FastOpenDialer> {
+        read_proxy_url().is_none().then_some(self)
+    }
+}
+
+#[cfg(any(target_os = "linux", target_os = "android"))]
+impl crate::FastOpenDialer for TcpDialer {
+    fn dial_with_data<'a>(
+        &'a self,
+        address: &'a str,
+        data: &'a [u8],
+    ) -> BoxFuture<'a, io::Result<(BoxedStream, Option<Duration>)>> {
+        Box::pin(async move {
+            let (stream, round_trip) = homestate_net::connect_fast_open(address, data).await?;
+            Ok((Box::new(stream) as BoxedStream, round_trip))
+        })
+    }
+}
+
+fn read_proxy_url() -> Option<std::ffi::OsString> {
+    std::env::var_os(PROXY_VARIABLE).filter(|url| !url.is_empty())
 }
 
 /// Connects to the cloud through an HTTP proxy, and to peers directly.

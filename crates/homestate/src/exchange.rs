@@ -589,7 +589,7 @@ impl Exchange {
     fn advance_sync(&mut self, store: &Store, now: BootTime, step: &mut Step) {
         let (revision, started_at) = (store.get_action_revision(), self.started_at.unwrap_or(now));
         let actions = self.counterpart.get_actions();
-        let is_complete = self.pings.send_due_ping(&mut self.session, actions, revision, started_at, now)
+        let is_complete = self.pings.send_due_ping(&mut self.session, actions, store, revision, started_at, now)
             && self.state == ConnectionState::Synchronized
             && self.comparison.get_request_id().is_none()
             && !self.key_requests.is_waiting();

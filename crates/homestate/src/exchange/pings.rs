@@ -1,12 +1,13 @@
 //! A connection's pings: those that probe it, and those that end a requested sync.
 //!
-//! A requested sync ends with a ping behind the last request or write that the actions made.
+//! A requested sync ends with a ping behind the last request or write that the actions made. Storing decisions needs no
+//! further one if the log that the last ping has confirmed ends every action.
 
 use std::collections::BTreeMap;
 
 use homestate_core::sync::Session;
 
-use crate::{BootTime, action::ActionSession};
+use crate::{BootTime, Store, action::ActionSession};
 
 /// A requested sync sends at most this many pings for what the actions did meanwhile, so that it
 /// ends even while the application keeps submitting.
@@ -49,6 +50,8 @@ pub(super) struct Pings {
     sync_ping_count: u32,
     /// The actions' revision after the last step.
     action_revision: Option<u64>,
+    /// The actions have changed while the sync's ping was in flight.
+    has_unconfirmed_change: bool,
 }
 
 impl Pings {
@@ -92,6 +95,7 @@ impl Pings {
         &mut self,
         session: &mut Session,
         actions: Option<&ActionSession>,
+        store: &Store,
         action_revision: u64,
         started_at: BootTime,
         now: BootTime,
@@ -102,7 +106,13 @@ impl Pings {
             self.sync_ping_count = 0;
         }
         let follows_actions = self.sync_ping_count < MAX_SYNC_PINGS;
-        if follows_actions && known_revision != Some(action_revision) {
+        self.has_unconfirmed_change |= follows_actions && known_revision != Some(action_revision);
+        if !matches!(self.sync_ping, SyncPing::InFlight { .. })
+            && std::mem::take(&mut self.has_unconfirmed_change)
+            && !(actions.and(sync_revision).is_some()
+                && session.is_confirmed_by_pong()
+                && store.has_nothing_unconfirmed())
+        {
             self.request_sync_ping();
         }
         if self.sync_ping == SyncPing::Due && sync_revision.is_none() {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use homestate::{
     Exchange,
-    action::{Action, Reason},
+    action::{Action, Executor, Reason},
 };
 use homestate_core::wire::{Message, Welcome};
 use rand::{RngCore, SeedableRng, rngs::StdRng};
@@ -132,6 +132,24 @@ fn action_behind_a_small_backlog_of_several_actors_is_decided_in_one_round_trip(
     world.step_device(WATCH, Vec::new());
     run_round_trips(&mut world, WATCH, 1);
     assert_committed(&world.get_status(WATCH, "taxi"));
+}
+
+#[test]
+fn sync_completes_with_the_decision_unless_an_outcome_must_follow() {
+    for (executor, is_single_round_trip) in [(Executor::None, true), (Executor::Device, false)] {
+        let mut world = World::create_with_shares([0, 0, 0]);
+        world.get_store(WATCH).submit_action(Action { executor, ..build_booking("taxi", 10) }).unwrap();
+        world.open_link(WATCH);
+        world.devices[WATCH].link.as_mut().unwrap().exchange.request_sync();
+        world.step_device(WATCH, Vec::new());
+        let is_complete = |_: &usize| {
+            world.run_round_trip();
+            world.devices[WATCH].link.as_ref().unwrap().is_sync_complete
+        };
+        assert_eq!((1..10).find(is_complete).unwrap() == 1, is_single_round_trip);
+        assert_eq!(world.get_store(WATCH).get_status().unwrap().unsynced_writes, 0);
+        assert_eq!(world.get_store(WATCH).get_budget(BUDGET).unwrap().spent, 10);
+    }
 }
 
 #[test]

@@ -52,6 +52,8 @@ pub(super) struct Channel {
     pub unanswered: BTreeMap<u64, Message>,
     /// The id of the last request.
     pub next_id: u64,
+    /// A queued ping has left, and no write or request since.
+    pub is_ping_last: bool,
     pub fragment_receiver: FragmentReceiver,
     pub remote_partial: RemotePartial,
     pub own_manifest: ManifestSender,
@@ -81,6 +83,7 @@ impl Channel {
             queued_requests: VecDeque::new(),
             unanswered: BTreeMap::new(),
             next_id: 0,
+            is_ping_last: false,
             fragment_receiver: FragmentReceiver::default(),
             remote_partial: RemotePartial::Unknown,
             own_manifest: ManifestSender::default(),

@@ -17,6 +17,7 @@ use super::{
     SendDeadline, SubmissionBound,
     manifest::{ManifestSender, PeerManifest},
     queued::Queued,
+    shared_backlog::PAUSE_PING_ID,
     uploader::MAX_BATCH_RAW_BYTES,
 };
 use crate::{
@@ -277,6 +278,11 @@ impl Session {
             || self.channel.has_unacknowledged_writes()
     }
 
+    /// Reports whether an [`Event::Pong`] has followed every write and request of the session.
+    pub fn is_confirmed_by_pong(&self) -> bool {
+        self.channel.is_ping_last && !self.is_awaiting_reply()
+    }
+
     /// If someone waits for the answer to a request, returns the unacknowledged bytes of the upload that precedes it.
     pub fn find_awaited_request(&self) -> Option<usize> {
         let is_awaited = |message: &Message| match message {
@@ -343,6 +349,11 @@ impl Session {
         };
         let Some(message) = message else { return Ok(None) };
         self.channel.statistics.sent_writes += count_user_writes(&message);
+        self.channel.is_ping_last = match message {
+            Message::Ping { id } => id != PAUSE_PING_ID,
+            Message::Hello(_) | Message::Writes(_) | Message::Request { .. } | Message::Fragment(_) => false,
+            _ => self.channel.is_ping_last,
+        };
         // The uplink to the cloud is slower than the downlink, so packing pays at half the round trip.
         let factor = if matches!(self.side, Side::Cloud(_)) { 2 } else { 1 };
         let is_slow = is_link_slow(self.channel.config.round_trip_ms.saturating_mul(factor));

@@ -176,6 +176,14 @@ impl Store {
         self.actions.lock().revision
     }
 
+    /// Reports whether the store is known to have no unfinished action and no pending write.
+    pub(crate) fn has_nothing_unconfirmed(&self) -> bool {
+        let is_settled = |step: &mut Step<'_, '_>, entries: &[Entry]| {
+            Ok(entries.is_empty() && step.transaction.get_unpositioned_versions().is_empty())
+        };
+        !self.is_repairing() && self.actions.lock().run_query(self, is_settled).unwrap_or(false)
+    }
+
     /// Stores a removal or a deletion that the cloud has reported outside a session, as a session would.
     pub(crate) fn record_close_reason(&self, reason: CloseReason) -> Result<()> {
         self.record_repair_refusal(&reason);

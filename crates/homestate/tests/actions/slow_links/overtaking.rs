@@ -2,7 +2,7 @@
 
 use homestate::{
     Write,
-    action::{ActionState, ActionWrite, Executor},
+    action::{ActionState, ActionWrite},
 };
 use homestate_core::view::ItemView;
 

@@ -233,7 +233,7 @@ impl Coordinator {
 
     /// Returns [`Entry::awaits_capacity`], or `None` if the handler will never have capacity for the action.
     fn get_entry_wait(&self, entry: &Entry) -> Option<bool> {
-        let Submission { request_id, kind, .. } = &entry.submission;
+        let Submission { request_id, kind, .. } = &*entry.submission;
         entry.awaits_capacity.filter(|&is_waiting| {
             let handler = self.handler.as_ref().filter(|_| self.startable_ids.is_none());
             !is_waiting || handler.is_some_and(|handler| handler.can_handle_gated(request_id, kind))

@@ -31,7 +31,7 @@ pub(super) struct EarlyWrites(FxHashMap<String, Vec<EarlyWrite>>);
 impl EarlyWrites {
     pub fn collect(entries: &[Entry]) -> Self {
         let mut early_writes = Self::default();
-        for Entry { submission, submitter, progress, .. } in entries {
+        for Entry { submission, submitter, progress, .. } in entries.iter().filter(|entry| entry.key_mask != 0) {
             if let Phase::Decided { record, is_replicated: false, .. } = &progress.phase
                 && let Some(commit) = record.get_commit().filter(|commit| commit.writes.is_some())
                 && is_same_content(&record.content_hash, &submission.content_hash)

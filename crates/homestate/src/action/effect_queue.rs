@@ -12,7 +12,7 @@ use super::{
     entry::Entry,
     operations::find_entry,
     phase::Event,
-    progress::{advance_entries, is_effect_startable},
+    progress::{advance_finished_entries, is_effect_startable},
 };
 use crate::{BootTime, Result, Store};
 
@@ -151,7 +151,7 @@ impl Store {
     }
 
     fn store_results(&self, mut coordinator: MutexGuard<'_, Coordinator>) -> Result<()> {
-        let stored = coordinator.run_step(self, advance_entries);
+        let stored = coordinator.run_step(self, advance_finished_entries);
         coordinator.outcome_revision = coordinator.revision;
         drop(coordinator);
         self.actions.changes.send_replace(());

@@ -117,10 +117,11 @@ fn deserialize_last_field<'de, D: serde::Deserializer<'de>, T: Deserialize<'de>>
     Ok(Option::deserialize(deserializer).unwrap_or_default())
 }
 
+/// Its large fields are boxed, because each step passes over every entry, and moves those behind one that has ended.
 pub(super) struct Entry {
     /// Grows in order of submission.
     pub id: u64,
-    pub submission: Submission,
+    pub submission: Box<Submission>,
     /// With this hash and the next field, a search of thousands of entries reads none of their strings.
     pub request_id_hash: u64,
     /// The [`build_key_mask`] of the submission's writes.
@@ -129,7 +130,7 @@ pub(super) struct Entry {
     pub has_default_executor: bool,
     /// `None` also for an action without writes.
     pub submitter: Option<Submitter>,
-    pub progress: Progress,
+    pub progress: Box<Progress>,
     pub encoded_bytes: usize,
     /// The actions' revision before the submission, or 0 if an earlier process submitted it.
     pub revision: u64,
@@ -224,10 +225,10 @@ impl Entry {
             id,
             request_id_hash: xxh3_64(submission.request_id.as_bytes()),
             key_mask: build_key_mask(&submission.writes),
-            submission,
+            submission: submission.into(),
             has_default_executor: false,
             submitter: None,
-            progress,
+            progress: progress.into(),
             encoded_bytes,
             revision: 0,
             is_live: false,
@@ -302,17 +303,18 @@ impl Entry {
 
     /// Applies `event` to the phase, and saves it if it differs.
     pub fn apply(&mut self, transaction: &StoreTransaction<'_>, event: Event) -> Result<()> {
-        self.save(transaction, Progress { phase: self.progress.phase.clone().apply(event), ..self.progress.clone() })
+        self.save(transaction, Progress { phase: self.progress.phase.clone().apply(event), ..(*self.progress).clone() })
     }
 
     /// Records that the process `nonce` sends a request for the action. Returns whether it is the first.
     pub fn record_send(&mut self, transaction: &StoreTransaction<'_>, nonce: u64) -> Result<bool> {
-        let mut progress = Progress { phase: self.progress.phase.clone().apply(Event::Send), ..self.progress.clone() };
+        let mut progress =
+            Progress { phase: self.progress.phase.clone().apply(Event::Send), ..(*self.progress).clone() };
         if let Some(senders) = progress.senders.as_mut().filter(|senders| !senders.contains(&nonce)) {
             senders.insert(0, nonce);
             senders.truncate(MAX_SENDERS);
         }
-        let is_first = progress != self.progress;
+        let is_first = progress != *self.progress;
         self.save(transaction, progress).map(|()| is_first)
     }
 
@@ -323,14 +325,14 @@ impl Entry {
         let restriction =
             self.progress.restriction.or(original.map(|original| SendRestriction::Inherited { original }));
         let phase = self.progress.phase.clone().apply(Event::Send);
-        self.save(transaction, Progress { phase, senders: None, restriction, ..self.progress })
+        self.save(transaction, Progress { phase, senders: None, restriction, ..*self.progress })
     }
 
     /// Records that the gate holds the action, so that no store can cancel it offline any more.
     pub fn record_gate_hold(&mut self, transaction: &StoreTransaction<'_>) -> Result<()> {
         let restriction = self.progress.restriction.filter(|restriction| *restriction == SendRestriction::Unreleased);
         let phase = self.progress.phase.clone().apply(Event::Send);
-        self.save(transaction, Progress { phase, restriction, ..self.progress.clone() })
+        self.save(transaction, Progress { phase, restriction, ..(*self.progress).clone() })
     }
 
     pub fn set_restriction(
@@ -338,7 +340,7 @@ impl Entry {
         transaction: &StoreTransaction<'_>,
         restriction: Option<SendRestriction>,
     ) -> Result<()> {
-        self.save(transaction, Progress { restriction, ..self.progress.clone() })
+        self.save(transaction, Progress { restriction, ..(*self.progress).clone() })
     }
 
     /// Reports whether the store of `holder` must leave the action to the store from which it was copied.
@@ -351,9 +353,9 @@ impl Entry {
         if progress.phase.is_held() != self.is_held() {
             transaction.delete_document(&self.progress.build_document_name(self.id))?;
         }
-        if progress != self.progress {
+        if progress != *self.progress {
             transaction.write_document(&progress.build_document_name(self.id), &progress)?;
-            self.progress = progress;
+            *self.progress = progress;
             self.progress_changes.get().into_iter().for_each(|changes| changes.send_replace(()));
         }
         Ok(())

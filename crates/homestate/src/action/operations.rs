@@ -70,7 +70,7 @@ impl Store {
                 cancel_known_action(step, entries, &id)?
             };
             if is_pending {
-                let submission = find_entry(entries, request_id).map(|index| &entries[index].submission);
+                let submission = find_entry(entries, request_id).map(|index| &*entries[index].submission);
                 return step.holder.record_cancellation_request(step.transaction, request_id, submission);
             }
             Ok(true)
@@ -161,7 +161,7 @@ impl Store {
                 Some((id, record)) => {
                     let record = prepared.apply(step.transaction, step.principal, &id, record)?;
                     if id.device == step.principal.device {
-                        let submission = find_entry(entries, &id.request_id).map(|index| &entries[index].submission);
+                        let submission = find_entry(entries, &id.request_id).map(|index| &*entries[index].submission);
                         contract::apply_success_writes(step.transaction, &id, &record, submission)?;
                     }
                     record.get_status(&id)

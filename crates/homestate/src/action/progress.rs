@@ -12,6 +12,7 @@ use homestate_core::{
     restore,
     view::ItemView,
 };
+use rustc_hash::FxHashSet;
 
 use super::{
     contested::WritesByAction,
@@ -33,25 +34,51 @@ const MIN_START_TIMEOUT_MS: u64 = 2000;
 /// The audited position is saved once a check has read this many records, so that no later process reads them again.
 const MAX_REAUDITED_RECORDS: usize = 32;
 
-/// The writes of each action are a transaction of their own, because those of all may exceed a batch.
 pub(super) fn advance_entries(step: &mut Step<'_, '_>, entries: &mut Vec<Entry>) -> Result<()> {
+    store_effect_results(step, entries)?;
+    let is_removed = entries.iter().any(|entry| entry.is_held()) && step.is_removed()?;
+    advance_selected_entries(step, entries, is_removed, |_| true)
+}
+
+/// As [`advance_entries`], for only the actions whose effects have ended. An outcome changes no other entry.
+pub(super) fn advance_finished_entries(step: &mut Step<'_, '_>, entries: &mut Vec<Entry>) -> Result<()> {
+    let finished_ids = store_effect_results(step, entries)?;
+    advance_selected_entries(step, entries, false, |entry| finished_ids.contains(&entry.id))
+}
+
+/// Returns the ids of the entries that had a result.
+fn store_effect_results(step: &mut Step<'_, '_>, entries: &mut [Entry]) -> Result<FxHashSet<u64>> {
+    let mut finished_ids = FxHashSet::default();
     for (request_id, result) in step.results {
-        if let Some(index) = find_entry(entries, request_id) {
-            finish_effect(step, &mut entries[index], result.clone(), None)?;
+        if let Some(entry) = find_entry(entries, request_id).map(|index| &mut entries[index]) {
+            finish_effect(step, entry, result.clone(), None)?;
             step.transaction.end_local_transaction()?;
+            finished_ids.insert(entry.id);
         }
     }
     step.output.has_stored_results = true;
-    let is_removed = entries.iter().any(|entry| entry.is_held()) && step.is_removed()?;
-    let mut has_ended_writes = false;
-    for mut entry in std::mem::take(entries) {
-        if advance_entry(step, &mut entry, is_removed)? {
-            delete_entry(step, &entry)?;
+    Ok(finished_ids)
+}
+
+/// The writes of each action are a transaction of their own, because those of all may exceed a batch.
+fn advance_selected_entries(
+    step: &mut Step<'_, '_>,
+    entries: &mut Vec<Entry>,
+    is_removed: bool,
+    is_selected: impl Fn(&Entry) -> bool,
+) -> Result<()> {
+    let (mut ended_ids, mut has_ended_writes) = (Vec::new(), false);
+    for entry in entries.iter_mut().filter(|entry| is_selected(entry)) {
+        if advance_entry(step, entry, is_removed)? {
+            delete_entry(step, entry)?;
+            ended_ids.push(entry.id);
             has_ended_writes |= !entry.submission.writes.is_empty();
-        } else {
-            entries.push(entry);
         }
         step.transaction.end_local_transaction()?;
+    }
+    let mut ended_ids = ended_ids.into_iter().peekable();
+    if ended_ids.peek().is_some() {
+        entries.retain(|entry| ended_ids.next_if_eq(&entry.id).is_none());
     }
     if has_ended_writes { release_predecessors(step, entries) } else { Ok(()) }
 }
@@ -368,7 +395,7 @@ pub(super) fn abandon_forgotten_effects(step: &mut Step<'_, '_>, entries: &[Entr
     let Some(position) = audited_position.or(step.holder.is_restored.then_some(0)) else { return Ok(false) };
     let record_count = Cell::new(0);
     let tracked_ids = std::cell::LazyCell::new(|| {
-        entries.iter().map(|entry| entry.submission.request_id.as_str()).collect::<rustc_hash::FxHashSet<_>>()
+        entries.iter().map(|entry| entry.submission.request_id.as_str()).collect::<FxHashSet<_>>()
     });
     let is_tracked = |request_id: &str| {
         record_count.set(record_count.get() + 1);

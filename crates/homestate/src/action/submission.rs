@@ -490,7 +490,7 @@ pub(super) fn find_predecessors(
         if entry.is_applied(step.transaction)? {
             continue;
         }
-        let (Submission { request_id, content_hash, writes, .. }, mut is_predecessor) = (&entry.submission, false);
+        let (Submission { request_id, content_hash, writes, .. }, mut is_predecessor) = (&*entry.submission, false);
         let is_inherited = entry.is_from_caller(step.transaction);
         for write in writes {
             if let Some(free_count @ 1..) = free_counts.get_mut(&write.key)

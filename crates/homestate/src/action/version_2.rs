@@ -30,7 +30,7 @@ pub(super) fn migrate_unreleased_markers(transaction: &StoreTransaction<'_>, ent
         {
             let phase = if marker.is_sent { Phase::Sent(cause) } else { Phase::Unsent(cause) };
             let restriction = Some(SendRestriction::Unreleased);
-            entry.save(transaction, Progress { phase, restriction, ..entry.progress.clone() })?;
+            entry.save(transaction, Progress { phase, restriction, ..(*entry.progress).clone() })?;
         }
     }
     Ok(())

@@ -74,7 +74,8 @@ impl ActionSession {
         for &index in &group.followers {
             let entry = &mut entries[index];
             entry.update_default_executor(step.transaction)?;
-            if let (Phase::Unsent(_), Submission { request_id, spend, .. }) = (&entry.progress.phase, &entry.submission)
+            if let (Phase::Unsent(_), Submission { request_id, spend, .. }) =
+                (&entry.progress.phase, &*entry.submission)
             {
                 self.first_sent.extend(self.connection_token.is_none().then(|| request_id.clone()));
                 has_released |= spend.as_ref().map_or(Ok(false), |spend| step.request_release(spend))?;

@@ -258,7 +258,7 @@ impl ActionSession {
     fn get_unreserved_capacity(&self, step: &Step<'_, '_>, entries: &[Entry]) -> EffectCapacity {
         let mut take_slot = step.get_capacity();
         let sent_ids: BTreeSet<&String> = self.in_flight.values().flat_map(|request| &request.request_id).collect();
-        for entry in entries {
+        for entry in entries.iter().filter(|entry| !matches!(entry.progress.phase, Phase::Unsent(_))) {
             if sent_ids.contains(&entry.submission.request_id) && claims_permit(step, entry) {
                 take_slot(&entry.submission.request_id, &entry.submission.kind);
             }

@@ -108,7 +108,11 @@ fn batches_of_one_transaction_violate_no_promise_and_keep_entries_small() {
     };
     let summary = run_seeds(0, 40, 2, &build_options(64 << 10));
     assert_eq!((summary.seed_count, summary.violation_count), (40, 0), "{:#?}", summary.failures);
-    assert!(summary.counts["message.required_part"] > 0);
+    for name in
+        ["message.overtaking_submission", "message.required_part", "message.shared_backlog", "message.upload_pause"]
+    {
+        assert!(summary.counts.get(name) > Some(&0), "no seed reached {name}: {:#?}", summary.counts);
+    }
     assert!(format!("{:?}", run_seeds(0, 2, 2, &build_options(1)).failures).contains("above max_entry_bytes"));
 }
 

@@ -302,7 +302,8 @@ impl Uploader {
         now_ms: u64,
     ) -> Result<Upload> {
         if self.is_welcomed
-            && self.estimate_bytes_after(&self.delivered, self.backlog.iter()) > MAX_UNPAUSED_BYTES
+            && self.estimate_bytes_after(&self.delivered, self.backlog.iter())
+                > MAX_UNPAUSED_BYTES.min(self.max_batch_raw_bytes)
             && let Some(shared) = self.get_shared_backlog().filter(|shared| shared.is_paused())
         {
             return Ok(shared.poll_ping().map_or(Upload::WindowFull, |ping| Upload::Message(Box::new(ping))));

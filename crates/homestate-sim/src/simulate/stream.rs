@@ -3,10 +3,15 @@
 use std::{collections::VecDeque, hash::Hasher as _};
 
 use anyhow::Result;
-use homestate_core::wire::{
-    Fragment, FragmentKind, Message,
-    resumption::{MIN_PREVIEWED_BYTES, build_preview},
+use homestate_core::{
+    contract,
+    request::Request,
+    wire::{
+        Fragment, FragmentKind, Message,
+        resumption::{MIN_PREVIEWED_BYTES, build_preview},
+    },
 };
+
 use rand::Rng as _;
 
 use super::network::StepContext;
@@ -39,6 +44,15 @@ impl Stream {
             }
             Message::Fragment(_) => context.history.count_event("message.fragment"),
             Message::RequiredPart(_) => context.history.count_event("message.required_part"),
+            Message::Welcome(welcome) if welcome.is_backlog_shared => {
+                context.history.count_event("message.shared_backlog")
+            }
+            Message::Request { request: Request::Contract(contract::Request::Submit { attempt, .. }), .. }
+                if attempt.overtaking_cursor.is_some() =>
+            {
+                context.history.count_event("message.overtaking_submission");
+            }
+            Message::Pong { id: 0, head: 1.. } => context.history.count_event("message.upload_pause"),
             Message::FrameProgress => context.history.count_event("message.frame_progress"),
             Message::OutOfBandLedgers(_) => context.history.count_event("message.out_of_band_ledgers"),
             _ => {}

@@ -215,6 +215,20 @@ with no store saw 5.6 ms. The 9.0 ms was not explained. The servers' CPU time in
 (10.5 to 13.0 s before and 12.4 to 14.9 s after, against 3.3 to 4.4 s and 4.0 to 4.9 s when quiet): shorter cycles spend
 what the fewer entries save.
 
+## A late split with unreachable devices
+
+Targets above the unspent limit shrank in proportion over all devices, and the part of an unreachable one was granted to nobody.
+
+| `fleet-resplit.toml` | Update excess p99, revocation and re-split | Coverage p1 | `over_budget` |
+|---|---|---|---|
+| Before, scale 0.3 on a loaded machine | 30 s, 44 s | 0.68, 0.73 | 250 |
+| **No part for a device that has missed an owner's change** | 488 ms, 88 ms | 1.00, 1.00 | 252 |
+| No part for any disconnected device, full size | Met | Met | 442 against 331 |
+
+The last row lets whichever device connects alone take its whole target and leave with it, and recalls that at the next one's idle reconnect.
+The chosen rule stores the absent devices in the ledger, so the split does not depend on who else is connected. The two further refusals came with one
+stale read fewer. A rule by the session's age was not built: it needs a timer, and a write for each long idle session.
+
 ## Prior art
 
 - Bounded counters, as search excerpts of [a lesson on escrow and rights transfer](https://jepemo.github.io/lessons/crdts-and-coordination-avoidance/011.html)

@@ -89,3 +89,16 @@ With seed 4712 the runner marks every criterion as missed, because of its lag: o
 in their 2 to 12 s of planning. The busy gate's p99 is the slowest of about 25 samples. In three runs that was a hub's action during
 the import, probably the importing hub's, which follows that upload. A hub also waited 370 ms in two runs as the laptops
 returned, which was not traced.
+
+## Ten times the held actions
+
+Each step moved every entry, with its submission and its record, into a new list, and each ended effect was such a step. Now an entry boxes both, the list is
+changed in place, and an outcome advances only its own entry. CPU time of one `homestate sync` with actions of two reads and a spend, one run each on a loaded machine:
+
+| Held actions | 1,000 | 9,999 | Ratio |
+|---|---|---|---|
+| Before, µs each | 211 | 281 | 13.3 |
+| After | 171 | 176 | 10.3 |
+
+A session's step still visits every entry, so a handler that takes one effect at a time makes that quadratic. With `--exec` the larger cost was `fork`, which follows the
+process's memory: 26 ms for each of 300 actions, and 42 ms for each of 3,000, under a profiler and before this change.

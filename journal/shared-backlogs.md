@@ -86,3 +86,17 @@ spend then overtook the release that it needed.
   and resumption, which now follow whole frames.
 - Saving a transaction holds the store's lock, about 25 ms for 1,000 items, and an action takes that lock about six times.
 - Requests leave in order, so an action that cannot overtake holds back later ones.
+
+## The other workloads
+
+One run each with seed 8801, at a load average of 100 to 150, so only the checks and the bytes mean anything. Each passed the checker.
+
+| Workload, scale | Criteria that do not depend on the load | Latencies |
+|---|---|---|
+| `short-sessions`, 0.2 | All met: amplification 0.82 down and 0.80 up | |
+| `storm`, 0.04 | Met: 1.03 down and 1.02 up | All missed: reconnect p99 340 ms |
+| `storm-failover`, 0.04 | | Reconnect p99 581 ms and longest gate wait 511 ms, within the limits. Gate p99 256 ms |
+| `weeks-offline`, 0.05 | Met: storage 0.93, download 1.37 | Reconnect p99 879 ms, within the limit. Gate p99 109 ms |
+| `tight-budget`, 0.2 | Met: coverage 1 | Gate p90 72 ms and p99 148 ms |
+| `busy-households`, 0.25 | | The load generator lagged by 3.5 s |
+| `fleet-resplit`, 0.3 | Met: coverage 1 | All within the limits |

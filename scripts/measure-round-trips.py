@@ -2,7 +2,8 @@
 """Counts the round trips of small reconnects over real TCP, without and with TCP Fast Open.
 
 A TUN device delays every packet between a device and a cluster on loopback. Run it in a network namespace of its own,
-whose settings it changes: `unshare -rn scripts/measure-round-trips.py BINARY`. A figure includes the process's run time.
+whose settings it changes: `unshare -rn scripts/measure-round-trips.py BINARY`.
+A figure includes the process's run time.
 """
 
 import fcntl

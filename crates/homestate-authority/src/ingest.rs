@@ -53,9 +53,12 @@ impl MarkerRules {
 
     /// Reports whether the writer of `header` may have missed an erasure of its key, and no lost log has judged that.
     fn may_miss_erasure(&self, erasures: &Erasures, header: &WriteHeader<'_>) -> bool {
+        // A repaired store has versions of this log too, but a writer that had read only the shared log has seen no later erasure.
+        let has_read_lost_log = self.get_seen_position(header) < header.read_position;
         erasures.find_last(header.key).is_some_and(|erasure| {
+            let is_positioned = |version| self.positioned_versions.contains(version);
             self.get_seen_position(header) < erasure.position
-                && ![erasure.version, header.version].iter().all(|version| self.positioned_versions.contains(*version))
+                && !(has_read_lost_log && is_positioned(erasure.version) && is_positioned(header.version))
         })
     }
 }

@@ -117,6 +117,16 @@ fn batches_of_one_transaction_violate_no_promise_and_keep_entries_small() {
 }
 
 #[test]
+fn erasures_remove_what_preceded_them_and_nothing_else() {
+    let options = Options { add_kinds: vec![Kind::Erasure], ..Options::default() };
+    let summary = run_seeds(0, 60, 2, &options);
+    assert_eq!((summary.seed_count, summary.violation_count), (60, 0), "{:#?}", summary.failures);
+    for name in ["checked.erased_count", "erasure.prefix", "erasure.scope", "erasure.kept_write", "erasure.store"] {
+        assert!(summary.counts.get(name) > Some(&0), "no seed reached {name}: {:#?}", summary.counts);
+    }
+}
+
+#[test]
 fn leaves_violate_no_promise() {
     let summary = run_seeds(0, 60, 2, &Options { add_kinds: vec![Kind::Leaves], ..Options::default() });
     assert_eq!((summary.seed_count, summary.violation_count), (60, 0), "{:#?}", summary.failures);

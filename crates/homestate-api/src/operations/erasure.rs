@@ -13,11 +13,11 @@ use crate::{Empty, Error, LocalBackend, Result, local::ExecuteOnDevice};
 const DEFAULT_TIMEOUT_S: f64 = 60.0;
 
 /// Returns how long an operation with these fields waits for the cloud's files, if it does.
-pub fn get_erasure_timeout(wait: bool, timeout: Option<f64>) -> Result<Option<Duration>> {
-    if !wait && timeout.is_some() {
-        return Err(Error::invalid_input("timeout is set, but wait is not"));
+pub fn get_erasure_timeout(wait: bool, timeout_s: Option<f64>) -> Result<Option<Duration>> {
+    if !wait && timeout_s.is_some() {
+        return Err(Error::invalid_input("timeout_s is set, but wait is not"));
     }
-    wait.then(|| convert_timeout(timeout.unwrap_or(DEFAULT_TIMEOUT_S))).transpose()
+    wait.then(|| convert_timeout(timeout_s.unwrap_or(DEFAULT_TIMEOUT_S))).transpose()
 }
 
 async fn finish_erasure(device: &Device, timeout: Option<Duration>) -> Result<Erased> {
@@ -46,12 +46,12 @@ pub struct Erase {
     pub wait: bool,
     /// The seconds after which `wait` fails, by default 60. The erasure has then still taken effect.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub timeout: Option<f64>,
+    pub timeout_s: Option<f64>,
 }
 
 impl ExecuteOnDevice for Erase {
     async fn execute(self, backend: &LocalBackend) -> Result<Erased> {
-        let (device, timeout) = (backend.require_cloud()?, get_erasure_timeout(self.wait, self.timeout)?);
+        let (device, timeout) = (backend.require_cloud()?, get_erasure_timeout(self.wait, self.timeout_s)?);
         device.erase_as(backend.get_caller().as_deref(), self.scope.as_deref(), &self.prefix).await?;
         finish_erasure(device, timeout).await
     }
@@ -66,12 +66,12 @@ pub struct DeleteScope {
     pub wait: bool,
     /// As in `erase`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub timeout: Option<f64>,
+    pub timeout_s: Option<f64>,
 }
 
 impl ExecuteOnDevice for DeleteScope {
     async fn execute(self, backend: &LocalBackend) -> Result<Erased> {
-        let (device, timeout) = (backend.require_cloud()?, get_erasure_timeout(self.wait, self.timeout)?);
+        let (device, timeout) = (backend.require_cloud()?, get_erasure_timeout(self.wait, self.timeout_s)?);
         device.delete_scope(&self.name).await?;
         finish_erasure(device, timeout).await
     }
@@ -86,12 +86,12 @@ pub struct RemoveMember {
     pub wait: bool,
     /// As in `erase`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub timeout: Option<f64>,
+    pub timeout_s: Option<f64>,
 }
 
 impl ExecuteOnDevice for RemoveMember {
     async fn execute(self, backend: &LocalBackend) -> Result<Erased> {
-        let (device, timeout) = (backend.require_cloud()?, get_erasure_timeout(self.wait, self.timeout)?);
+        let (device, timeout) = (backend.require_cloud()?, get_erasure_timeout(self.wait, self.timeout_s)?);
         if self.wait && self.member == device.get_principal().member {
             return Err(Error::invalid_input("a device cannot wait for the removal of its own member"));
         }

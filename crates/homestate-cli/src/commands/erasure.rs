@@ -51,14 +51,14 @@ pub async fn run_erase(EraseArgs { prefix, all, scope, wait }: EraseArgs, target
     let (prefix, WaitArgs { wait, timeout }) = (prefix.unwrap_or_default(), wait);
     // An unset shell variable must not erase everything.
     ensure!(all || !prefix.is_empty(), "the prefix is empty; pass --all to erase every key of the scope");
-    Ok(format_result("Erased.", &target.call(Erase { prefix, scope: scope.scope, wait, timeout }).await?))
+    Ok(format_result("Erased.", &target.call(Erase { prefix, scope: scope.scope, wait, timeout_s: timeout }).await?))
 }
 
 pub async fn delete_scope(name: String, WaitArgs { wait, timeout }: WaitArgs, target: &Target) -> Result<Output> {
-    Ok(format_result("Deleted.", &target.call(DeleteScope { name, wait, timeout }).await?))
+    Ok(format_result("Deleted.", &target.call(DeleteScope { name, wait, timeout_s: timeout }).await?))
 }
 
 pub async fn run_member_command(command: MemberCommand, target: &Target) -> Result<Output> {
     let MemberCommand::Remove { member, wait: WaitArgs { wait, timeout } } = command;
-    Ok(format_result("Removed.", &target.call(RemoveMember { member, wait, timeout }).await?))
+    Ok(format_result("Removed.", &target.call(RemoveMember { member, wait, timeout_s: timeout }).await?))
 }

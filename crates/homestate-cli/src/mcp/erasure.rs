@@ -41,5 +41,5 @@ pub async fn erase_prefix(
         erasable_prefixes.iter().any(|allowed| prefix.starts_with(allowed)),
         "you may erase only under {erasable_prefixes:?}; ask the user to run `homestate erase`"
     );
-    Ok(target.call(Erase { prefix, scope, wait: false, timeout: None }).await?)
+    Ok(target.call(Erase { prefix, scope, wait: false, timeout_s: None }).await?)
 }

@@ -32,3 +32,15 @@ def test_only_the_audience_sees_a_private_scope(laptop: homestate.Device, phone:
     assert not phone.list_actions()
     with pytest.raises(homestate.PermissionDeniedError):
         phone.open_scope("gifts")
+
+
+def test_erasure_removes_a_prefix_and_a_scope(laptop: homestate.Device) -> None:
+    laptop.create_scope("gifts")
+    for key in ["note/a", "notes"]:
+        laptop.put(key, "value")
+    laptop.erase("note/")
+    laptop.delete_scope("gifts")
+    laptop.wait_for_erasure()
+    assert ([item.key for item in laptop.list("").items], laptop.list_scopes()) == (["notes"], [])
+    with pytest.raises(Exception, match="last owner"):
+        laptop.remove_member("owner")

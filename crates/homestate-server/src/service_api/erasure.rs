@@ -15,14 +15,14 @@ use crate::NodeError;
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
 
 impl HouseholdBackend {
-    pub(super) async fn erase_prefix(&self, Erase { prefix, scope, wait, timeout }: Erase) -> Result<Erased> {
-        let timeout = get_erasure_timeout(wait, timeout)?;
+    pub(super) async fn erase_prefix(&self, Erase { prefix, scope, wait, timeout_s }: Erase) -> Result<Erased> {
+        let timeout = get_erasure_timeout(wait, timeout_s)?;
         let prefix = self.open_scope(scope.as_deref()).await?.encode_prefix(&prefix)?;
         self.run_erasure(Request::Erase { id: rand::random(), prefix }, timeout).await
     }
 
-    pub(super) async fn delete_scope(&self, DeleteScope { name, wait, timeout }: DeleteScope) -> Result<Erased> {
-        let timeout = get_erasure_timeout(wait, timeout)?;
+    pub(super) async fn delete_scope(&self, DeleteScope { name, wait, timeout_s }: DeleteScope) -> Result<Erased> {
+        let timeout = get_erasure_timeout(wait, timeout_s)?;
         let id = self.open_scope(Some(&name)).await?.get_id().expect("the scope has a name");
         self.run_erasure(Request::DeleteScope(id), timeout).await
     }

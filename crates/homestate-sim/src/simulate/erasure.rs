@@ -239,6 +239,10 @@ impl Household {
     pub(super) fn check_erasures(&mut self, cloud: &Cloud) -> Result<()> {
         let Erasures { puts, erasures, .. } = std::mem::take(&mut self.history.erasures);
         let is_lossy = LOSSY_KINDS.iter().any(|kind| self.kinds.contains(*kind));
+        let confirmed = erasures.iter().filter(|erasure| erasure.end_ns.is_some());
+        let prefixes = Vec::from_iter(confirmed.map(|erasure| erasure.name_prefix.clone()));
+        // A put that a fault has lost may stay in a store that relayed it.
+        let is_covered = |put: &Put| prefixes.iter().any(|prefix| put.name.starts_with(prefix));
         for Erasure { request, name_prefix: prefix, start_ns, end_ns, .. } in erasures {
             let deletes_scope = matches!(request, erasure::Request::DeleteScope(_));
             // An old cluster may evaluate a copy of the request at any time.
@@ -264,7 +268,10 @@ impl Household {
         let full_items = &states[full_index].0;
         for (device, (items, kept_keys)) in self.devices.iter().zip(&states) {
             let (bytes, index) = (dump_store(&device.store)?, device.history_index);
-            for Put { name, .. } in puts.iter().filter(|put| !kept_keys.contains(&put.name)) {
+            for Put { name, .. } in puts
+                .iter()
+                .filter(|put| !kept_keys.contains(&put.name) && put.confirmed_ns.is_some() && is_covered(put))
+            {
                 let is_found = contains(&bytes, name);
                 ensure!(!is_found || full_items.contains_key(name), "device {index} still has the value of {name:?}");
                 ensure!(is_found || !name.starts_with(':') || !items.contains_key(name), "the search misses {name:?}");

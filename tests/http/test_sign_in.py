@@ -3,10 +3,15 @@
 import hashlib
 import hmac
 import json
+import os
+import select
 import shutil
+import signal
+import subprocess
 import threading
 import time
 from collections.abc import Iterator
+from contextlib import ExitStack
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any
@@ -218,6 +223,7 @@ def test_member_has_its_own_rights_writes_and_request_ids(home: Household, clust
 
 def test_invite_is_for_the_member_and_role_of_the_token(home: Household) -> None:
     home.call(home.jonas, "device/invite", 400, member="gisela", role="owner")
+    home.call(home.sign_token(scopes=[]), "device/invite", 403)
     home.call(home.jonas, "put", key="note", value="from the web")
     home.join_device(home.jonas, "phone")
     devices = home.run_command("phone", "device", "list")["devices"]
@@ -272,6 +278,33 @@ def test_private_scope_needs_the_member_and_cloud_and_the_claim(home: Household,
         assert ("secret-key" in str(home.call(token, "action/audit", request_id="public"))) == ("gifts" in expected)
 
 
+def test_request_id_is_unique_across_scopes_without_cloud(home: Household) -> None:
+    home.call(home.jonas, "scope/create", name="shared")
+    for request_id, first, second in [("a", None, "shared"), ("b", "shared", None)]:
+        assert home.submit_action(home.jonas, request_id, scope=first)["state"] == "committed"
+        action = {"request_id": request_id, "kind": "order", "scope": second}
+        home.call(home.jonas, "action/submit", 400, action=action)
+        home.call(home.jonas, "action/submit-group", 400, group={"group_id": "group", "actions": [action]})
+
+
+def test_member_erases_only_what_it_may_write(home: Household) -> None:
+    home.call(home.gisela, "put", key="rule/seat", value="aisle")
+    home.call(home.gisela, "scope/create", name="gifts", members=["gisela", "cloud"])
+    for prefix in ["rule/", "r"]:
+        home.call(home.jonas, "erase", 403, prefix=prefix)
+    for token in [home.jonas, home.sign_token(scopes=[])]:
+        home.call(token, "erase", 403, prefix="idea/", scope="gifts")
+        home.call(token, "scope/delete", 403, name="gifts")
+    home.call(home.jonas, "erase", 400, prefix="\x01")
+    assert "aisle" in str(home.call(home.jonas, "get", key="rule/seat"))
+    home.call(home.gisela, "put", key="idea", value="scarf", scope="gifts")
+    home.call(home.sign_token(scopes=[]), "erase", prefix="")
+    assert "scarf" in str(home.call(home.gisela, "get", key="idea", scope="gifts"))
+    home.call(home.gisela, "scope/delete", name="gifts")
+    assert home.call(home.jonas, "get", key="rule/seat")["versions"] == []
+    assert home.call(home.gisela, "scope/list")["scopes"] == []
+
+
 def test_removed_member_is_refused_until_the_operator_invites_the_name_again(home: Household, cluster: Cluster) -> None:
     home.join_device(home.gisela, "laptop")
     home.join_device(home.jonas, "phone")
@@ -293,6 +326,8 @@ def test_removed_member_is_refused_until_the_operator_invites_the_name_again(hom
     home.run_command("tablet", "join", "--name", "tablet", invite, exit_code=1)
 
     cluster.run_command(*arguments, "jonas")
+    assert home.list_statuses(home.sign_token(member="jonas", iat=int(time.time()) - 3600)) == {403}
+    assert home.list_statuses(home.sign_token(member="jonas", iat=time.time())) == {200}
     status = home.submit_action(home.jonas, "trip")
     assert status["state"] == "committed" and status["device"] != held["device"]
 
@@ -302,8 +337,11 @@ def test_provisioning_token_creates_only_households_and_first_invites(home: Hous
     token, invite = cluster.read_token("provisioning"), {"member": "gisela", "role": "owner"}
     household = cluster.send_request(token, "POST", "/v1/admin/households", json={"name": "new"}).json()["household"]
     path, headers = f"/v1/admin/households/{household}/invites", {"Idempotency-Key": "sign-up 17"}
+    assert cluster.list_statuses(token, "POST", path, json={**invite, "member": "cloud"}) == {400}
     invites = {cluster.send_request(token, "POST", path, node, json=invite, headers=headers).text for node in range(3)}
     assert len(invites) == 1 and cluster.list_statuses(token, "POST", path, json=invite) == {403}
+    for change in [{"member": "jonas"}, {"role": "member"}]:
+        assert cluster.list_statuses(token, "POST", path, json=invite | change, headers=headers) == {400}
     home.run_command("laptop", "join", "--name", "laptop", json.loads(invites.pop())["invite"])
     home.call(home.gisela, "put", key="note", value="text")
     assert cluster.list_statuses(token, "POST", f"/v1/admin/households/{home.id}/invites", json=invite) == {403}
@@ -349,3 +387,54 @@ def test_restore_keeps_the_settings_and_the_writes_that_only_a_device_had(cluste
         assert home.cluster.list_statuses(original.read_token("provisioning"), "POST", "/v1/admin/household-ids") == {
             200
         }
+
+
+def kill_process(pid: int) -> None:
+    """Returns once the process has exited, and so has released its ports."""
+    with open(os.pidfd_open(pid)) as process:
+        os.kill(pid, signal.SIGKILL)
+        select.select([process], [], [])
+
+
+def count_running_nodes(stalled: Cluster) -> int:
+    return sum(node["up"] for node in stalled.run_command("cluster", "status", exit_code=1).get("nodes", []))
+
+
+@pytest.mark.parametrize("has_archive", [False, True])
+@pytest.mark.parametrize("change", ["auth", "provisioning"])
+def test_shard_restore_revives_no_credential_that_the_survivor_has(
+    cluster: Cluster, tmp_path: Path, has_archive: bool, change: str
+) -> None:
+    location, jwks = tmp_path / "backup", tmp_path / "jwks.json"
+    location.mkdir()
+    jwks.write_text(json.dumps(build_jwks()))
+    with run_cluster(tmp_path / "cluster") as stalled, ExitStack() as processes:
+        if has_archive:
+            stalled.run_command("cluster", "backup", "--location", location)
+        set_auth(stalled, jwks)
+        stalled.run_command("cluster", "rotate-token", "provisioning")
+        home, old_token = Household(stalled, tmp_path), stalled.read_token("provisioning")
+        *lost_nodes, survivor = stalled.nodes
+        wait_until(lambda: stalled.run_command("cluster", "status")["healthy"])
+        kill_process(survivor["pid"])
+        if change == "auth":
+            set_auth(stalled, jwks, issuer=(issuer := "https://other.example.com"))
+        else:
+            issuer = ISSUER
+            stalled.run_command("cluster", "rotate-token", "provisioning")
+            stalled.run_command("cluster", "rotate-token", "provisioning", "--finish")
+        for node in lost_nodes:
+            kill_process(node["pid"])
+            Path(node["data_dir"]).rename(tmp_path / f"lost-{node['id']}")
+        for node in stalled.nodes:
+            processes.callback(processes.enter_context(subprocess.Popen(node["command"])).kill)
+        arguments = ["cluster", "restore", "--stalled-shards", *([] if has_archive else ["--no-archive"])]
+        wait_until(lambda: count_running_nodes(stalled) == len(stalled.nodes))
+        assert "--reset-credentials" in stalled.run_command(*arguments, exit_code=1)["error"]
+        stalled.run_command(*arguments, "--reset-credentials")
+
+        path = "/v1/admin/household-ids"
+        assert stalled.list_statuses(stalled.read_token("provisioning"), "POST", path) == {200}
+        assert home.list_statuses(home.sign_token(iss=issuer)) == {200}
+        is_auth = change == "auth"
+        assert (home.list_statuses(home.gisela) if is_auth else stalled.list_statuses(old_token, "POST", path)) == {401}

@@ -176,9 +176,9 @@ define_operations! {
     Write "scope/subscribe" Subscribe -> SubscriptionInfo, Device, Denied, "Make a leaf store a scope or a prefix from its next sync on.";
     Write "scope/unsubscribe" Unsubscribe -> SubscriptionInfo, Device, Denied, "Make a leaf drop a scope or a prefix. Unsent writes stay.";
     Write "scope/create" CreateScope -> ScopeInfo, DeviceAndCloud, Allowed, "Create a scope. Online. A retry returns the same scope.";
-    Write "scope/delete" DeleteScope -> Erased, DeviceAndCloud, Denied, "Erase a scope and its key. Online. It cannot be undone.";
+    Write "scope/delete" DeleteScope -> Erased, DeviceAndCloud, Allowed, "Erase a scope and its key. Online. It cannot be undone.";
     Write "scope/discard" DiscardKeptWrites -> Empty, Device, Denied, "Erase the unsent writes that this device keeps of a deleted scope.";
-    Write "erase" Erase -> Erased, DeviceAndCloud, Denied, "Remove every version under a prefix from all replicas. Online. It cannot be undone.";
+    Write "erase" Erase -> Erased, DeviceAndCloud, Allowed, "Remove every version under a prefix from all replicas. Online. It cannot be undone.";
     Write "member/remove" RemoveMember -> Erased, Device, Denied, "Remove a member, its devices and the scopes that only it has. Online, owner only.";
     Read "policy/show" ShowPolicy -> Policy, DeviceAndCloud, Allowed, "Read the household's policy.";
     Write "policy/set" SetPolicy -> Policy, Device, Denied, "Replace the household's policy. Online, owner only.";

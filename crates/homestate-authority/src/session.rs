@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use homestate_core::{
-    Cursor, DeviceId, Position, Principal, Result,
+    Cursor, Position, Principal, Result,
     batch::Batch,
     contract,
     knowledge::VersionVector,
@@ -88,7 +88,7 @@ impl Authority {
         let mut sessions = self.sessions.values().filter(|session| !session.inbox.is_empty()).peekable();
         sessions.peek().is_some()
             && sessions.all(|session| {
-                session.phase != Phase::Synchronized && session.principal.device != DeviceId::CLOUD
+                session.phase != Phase::Synchronized && session.principal.has_store()
                     || session.inbox.iter().all(is_user_upload)
             })
     }

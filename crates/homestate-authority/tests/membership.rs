@@ -130,3 +130,15 @@ fn external_id_names_the_first_candidate_until_it_is_released() {
     directory.submit(release(first)).unwrap();
     assert_eq!(directory.submit(reserve(second)).unwrap(), Response::HouseholdId(second));
 }
+
+#[test]
+fn request_without_a_store_is_not_deferred() {
+    let member =
+        Principal { device: DeviceId::for_sign_in("jonas", 0), member: "jonas".to_owned(), role: Role::Member };
+    for principal in [Principal::for_cloud(Role::Member), member] {
+        let mut authority = Authority::new(EpochId(1));
+        authority.open_session(1, principal);
+        authority.receive(1, Message::Request { id: 1, request: request::Request::Membership(build_invite(1)) });
+        assert!(!authority.is_input_deferrable());
+    }
+}

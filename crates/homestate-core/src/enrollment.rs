@@ -11,7 +11,9 @@ use crate::{
     },
     recovery,
     request::Context,
-    restore, system,
+    restore,
+    scope::CLOUD_MEMBER,
+    system,
 };
 
 const MAX_NAME_BYTES: usize = 256;
@@ -41,8 +43,17 @@ pub fn handle_request(context: &mut Context<'_>, request: Request) -> Result<Res
         }
         Request::CreateFirstInvite { secret_hash, member, role, lifetime_ms } => {
             let invites = list_invites(context.transaction)?;
-            let is_repeated = invites.iter().any(|invite| invite.secret_hash == secret_hash);
-            if !(is_repeated || invites.is_empty() && list_devices_and_sign_ins(context.transaction)?.is_empty()) {
+            let repeated = invites.iter().find(|invite| invite.secret_hash == secret_hash);
+            if repeated.is_some_and(|invite| (&invite.member, invite.role) != (&member, role)) {
+                let cause = "the idempotency key already names an invite of another member or role";
+                return Err(Error::InvalidInput(cause.to_owned()));
+            }
+            // A policy's `writers` name the cloud service by it.
+            if member == CLOUD_MEMBER {
+                return Err(Error::InvalidInput(format!("the member name {CLOUD_MEMBER:?} is reserved")));
+            }
+            if !(repeated.is_some() || invites.is_empty() && list_devices_and_sign_ins(context.transaction)?.is_empty())
+            {
                 return Err(Error::PermissionDenied("the household has had its first invite".to_owned()));
             }
             handle_request(context, Request::CreateInvite { secret_hash, member, role, lifetime_ms })

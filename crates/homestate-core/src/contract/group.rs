@@ -50,7 +50,7 @@ pub(super) fn submit_group(context: &mut Context<'_>, group: ActionGroup) -> Res
     for action in &actions {
         let (id, submission) =
             (ActionId::new(&action.request_id, device), action.prepare(context.transaction, device)?);
-        crate::scope::Scopes::check_unique_id(context.transaction, &id, |_| false)?;
+        crate::scope::Scopes::check_submitted_id(context.transaction, &id, context.principal)?;
         match get_record(context.transaction, &id)? {
             Some(record) => id.check_content(&record.content_hash, &submission.content_hash)?,
             None => undecided.push(submission),

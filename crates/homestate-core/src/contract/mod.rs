@@ -123,7 +123,11 @@ pub fn begin_request(context: &mut Context<'_>, request: Request) -> Result<Answ
         Request::SubmitAction(action) => {
             let (view, device) = (&mut *context.transaction, context.principal.device);
             let submission = action.prepare(view, device)?;
-            crate::scope::Scopes::check_unique_id(view, &ActionId::new(&action.request_id, device), |_| false)?;
+            crate::scope::Scopes::check_submitted_id(
+                view,
+                &ActionId::new(&action.request_id, device),
+                context.principal,
+            )?;
             submission.extension.relations.check_dependency_ids(view, device, |_| false)?;
             (GateInput::new(context, submission, Attempt::default())?, true)
         }

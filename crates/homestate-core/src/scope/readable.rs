@@ -2,7 +2,7 @@
 
 use super::{Scope, ScopeId, ScopeRecord, list_scopes};
 use crate::{
-    DeviceId, Error, Result,
+    DeviceId, Error, Principal, Result,
     model::{
         Action, ActionAudit, ActionGroup, ActionId, ActionStatus, AuditedRead, KeyChange, PendingApproval,
         get_record_or_hold, record::build_unknown_action_error, resolve_action,
@@ -52,12 +52,16 @@ impl Scopes {
     }
 
     /// As [`Self::load`], among `records`.
-    pub fn load_records(view: &mut dyn ItemView, records: Vec<ScopeRecord>) -> Result<Self> {
+    pub fn load_records(view: &mut dyn ItemView, mut records: Vec<ScopeRecord>) -> Result<Self> {
+        records.retain(|record| record.is_open_to(view));
+        Self::load_unchecked(view, records)
+    }
+
+    /// The caller has checked the audiences of `records`.
+    fn load_unchecked(view: &mut dyn ItemView, records: Vec<ScopeRecord>) -> Result<Self> {
         let mut scopes = Vec::new();
         for record in records {
-            if record.is_open_to(view) {
-                scopes.extend(Scope::load(view, record.id)?.map(|scope| (record.name, scope)));
-            }
+            scopes.extend(Scope::load(view, record.id)?.map(|scope| (record.name, scope)));
         }
         Ok(Self(scopes))
     }
@@ -166,9 +170,18 @@ impl Scopes {
     /// Fails if the submitter of the stored `id` has used that request id in another scope. `is_known` reports the stored ids
     /// that it has used and that `view` does not record.
     pub fn check_unique_id(view: &mut dyn ItemView, id: &ActionId, is_known: impl Fn(&str) -> bool) -> Result<()> {
-        let scopes = Self::load(view)?;
-        let Some(request_id) = scopes.decode_name(&id.request_id) else { return Ok(()) };
-        for form in scopes.iter_forms(&request_id).filter(|form| *form != id.request_id) {
+        Self::load(view)?.check_other_forms(view, id, is_known)
+    }
+
+    /// As [`Self::check_unique_id`], at the authority. A signed-in `submitter` has other scopes than the cloud service.
+    pub fn check_submitted_id(view: &mut dyn ItemView, id: &ActionId, submitter: &Principal) -> Result<()> {
+        let records = list_scopes(view)?.into_iter().filter(|record| record.includes_principal(submitter)).collect();
+        Self::load_unchecked(view, records)?.check_other_forms(view, id, |_| false)
+    }
+
+    fn check_other_forms(&self, view: &mut dyn ItemView, id: &ActionId, is_known: impl Fn(&str) -> bool) -> Result<()> {
+        let Some(request_id) = self.decode_name(&id.request_id) else { return Ok(()) };
+        for form in self.iter_forms(&request_id).filter(|form| *form != id.request_id) {
             if is_known(&form) || get_record_or_hold(view, &ActionId::new(&form, id.device))?.is_some() {
                 return Err(ActionId::new(&request_id, id.device).build_content_error());
             }

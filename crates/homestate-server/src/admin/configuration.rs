@@ -21,6 +21,7 @@ use crate::{
     credentials::{Api, TokenHash},
     http::JsonBody,
     launcher::check_addresses,
+    sign_in::{AuthSetting, get_auth_setting},
 };
 
 pub(crate) const MAX_TOKEN_COUNT: usize = 8;
@@ -44,6 +45,9 @@ pub struct ClusterConfiguration {
     pub service_tokens: Vec<TokenHash>,
     #[serde(default)]
     pub provisioning_tokens: Vec<TokenHash>,
+    /// The accepted JWTs.
+    #[serde(default)]
+    pub auth: Option<AuthSetting>,
     /// The public keys of the node authority and of the current device issuer.
     #[schemars(with = "serde_json::Map<String, serde_json::Value>")]
     pub trust_root: TrustRoot,
@@ -113,6 +117,7 @@ pub async fn get_configuration(State(node): State<Arc<Node>>) -> NodeResult<Json
         admin_tokens: node.trust.list_token_hashes(Api::Admin),
         service_tokens: node.trust.list_token_hashes(Api::Service),
         provisioning_tokens: node.trust.list_token_hashes(Api::Provisioning),
+        auth: get_auth_setting(&node),
         trust_root: node.trust.get_device_trust().issuer.trust_root().clone(),
         public_addresses: node.config.public_addresses.clone(),
     }))

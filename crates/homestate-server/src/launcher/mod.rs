@@ -22,6 +22,7 @@ mod pending;
 mod rotation;
 mod sealed_directory;
 mod shard_restore;
+mod sign_in;
 
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -108,7 +108,7 @@ impl ClusterDirectory {
     }
 
     /// Fails unless the request with `result` is known to have changed the cluster.
-    async fn check_committed(
+    pub(super) async fn check_committed(
         &self,
         result: Result<Done, AdminError>,
         is_committed: impl FnOnce(ClusterConfiguration) -> bool,
@@ -218,7 +218,12 @@ impl ClusterDirectory {
         self.check_secrets(configuration, is_whole_cluster, &[Api::Admin, Api::Service])
     }
 
-    fn check_secrets(&self, configuration: &ClusterConfiguration, is_whole_cluster: bool, apis: &[Api]) -> Result<()> {
+    pub(super) fn check_secrets(
+        &self,
+        configuration: &ClusterConfiguration,
+        is_whole_cluster: bool,
+        apis: &[Api],
+    ) -> Result<()> {
         if let Some(authority) = self.read_authority()? {
             ensure!(
                 *authority.trust_root() == configuration.trust_root,

@@ -35,7 +35,7 @@ impl ClusterDirectory {
         self.manifest.revoked_nodes.contains(&node)
     }
 
-    /// Makes the cluster accept only the tokens and the device issuer in this directory.
+    /// Makes the cluster accept only the tokens, the JWTs and the device issuer in this directory.
     pub async fn reset_credentials(&self, survivor_client: &AdminClient) -> Result<()> {
         // The confirmations are ignored: a shard that is still stalled gets the map when it is recreated.
         for (api, client) in [(Api::Admin, survivor_client), (Api::Service, &self.build_admin_client()?)] {
@@ -43,6 +43,7 @@ impl ClusterDirectory {
                 TokenHash::compute(credentials::read_token(&self.get_path().join(api.get_token_file()))?.as_bytes());
             let _ = self.set_accepted_tokens(&client.begin_command().await?, api, &[hash]).await?;
         }
+        self.reset_sign_in().await?;
         if let Some(authority) = self.read_authority()? {
             let _ = self.send_device_issuer(&self.build_admin_client()?.begin_command().await?, &authority).await?;
         }
@@ -56,7 +57,8 @@ impl ClusterDirectory {
         for node in self.manifest.revoked_nodes.iter().filter(|node| !configuration.revoked_nodes.contains(node)) {
             send_revocation(client, *node, true).await?;
         }
-        self.check_credentials(&configuration, is_metadata_recreated).context(
+        let result = self.check_credentials(&configuration, is_metadata_recreated);
+        result.and_then(|()| self.check_sign_in(&configuration, is_metadata_recreated)).context(
             "the surviving nodes may have missed the replacement of a token or of the device issuer; repeat the \
              command with --reset-credentials if this directory is current, and otherwise from a current copy",
         )?;

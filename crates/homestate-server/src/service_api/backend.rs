@@ -60,6 +60,11 @@ impl HouseholdBackend {
     }
 
     async fn invite_device(&self, InviteDevice { expires_in_s }: InviteDevice) -> Result<DeviceInvite> {
+        if self.sign_in.as_ref().is_some_and(|sign_in| sign_in.scopes.is_some()) {
+            let cause =
+                "a token with the claim `scopes` cannot invite a device, which would open all scopes of its member";
+            return Err(Error::new(ErrorCode::PermissionDenied, cause));
+        }
         self.node.check_archive_available(self.household).await?;
         let request = CreateInvite { member: self.principal.member.clone(), role: self.principal.role, expires_in_s };
         let InviteCreated { invite, expires_at_ms } =

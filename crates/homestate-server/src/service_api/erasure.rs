@@ -1,4 +1,4 @@
-//! The cloud service's erasures. It has a member's rights, so it removes no member.
+//! The erasures of the cloud service and of signed-in members. Neither removes a member.
 
 use std::time::Duration;
 

@@ -25,7 +25,7 @@ use homestate_api::{
 };
 use homestate_core::{
     Principal, Role, SignIn, contract,
-    membership::sign_in::{check_principal, resolve_principal},
+    membership::sign_in::{check_issue_time, check_principal, resolve_principal},
     request,
 };
 
@@ -70,9 +70,13 @@ fn check_caller(caller: &Caller, name: &str) -> Result<()> {
     Err(Error::new(ErrorCode::PermissionDenied, format!("operation {name:?} needs {token}")))
 }
 
-async fn sign_in_member(node: &Arc<Node>, Claims { household, member, role, scopes, .. }: Claims) -> Result<SignIn> {
+async fn sign_in_member(
+    node: &Arc<Node>,
+    Claims { household, member, role, scopes, iat, .. }: Claims,
+) -> Result<SignIn> {
     let resolve = node.read_household(household, |log| {
         let principal = resolve_principal(log, &member, role)?;
+        iat.map_or(Ok(()), |issued_at_s| check_issue_time(log, &principal, issued_at_s as i64))?;
         Ok((check_principal(log, &principal)?.is_some(), principal))
     });
     let (is_recorded, principal) = resolve.await?;

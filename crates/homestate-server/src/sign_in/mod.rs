@@ -76,6 +76,7 @@ pub(crate) struct Claims {
     pub role: Role,
     /// If present, the only named scopes that the token opens.
     pub scopes: Option<Vec<String>>,
+    pub iat: Option<f64>,
     exp: f64,
 }
 
@@ -92,7 +93,7 @@ pub(crate) fn is_jwt(token: &[u8]) -> bool {
     token.iter().filter(|byte| **byte == b'.').count() == 2
 }
 
-fn get_auth_setting(node: &Node) -> Option<AuthSetting> {
+pub(crate) fn get_auth_setting(node: &Node) -> Option<AuthSetting> {
     node.settings.get_setting::<SetAuth>(SIGN_IN_RECORD)?.auth
 }
 

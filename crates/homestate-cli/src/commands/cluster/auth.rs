@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use homestate_api::input::read_text_file;
-use homestate_server::admin::{AuthSetting, Done, KeySource, Method, RemoteKeys, SetAuth};
+use homestate_server::admin::{AuthSetting, KeySource, RemoteKeys, SetAuth};
 use serde_json::json;
 
 use super::ClusterArgs;
@@ -52,7 +52,7 @@ fn build_setting(SettingArgs { issuer, audience, jwks, ca_file }: SettingArgs) -
 
 pub async fn set_auth(Args { cluster, setting, disable }: Args) -> Result<Output> {
     let body = SetAuth { auth: setting.map(build_setting).transpose()? };
-    cluster.build_client()?.begin_command().await?.call::<Done>(Method::PUT, "/v1/admin/cluster/auth", &body).await?;
+    cluster.open_directory()?.set_auth(&body).await?;
     let text = if disable { "Every JWT is refused." } else { "The JWTs of this issuer are accepted, and no others." };
     Ok(Output::new(&json!({ "enabled": !disable }), text))
 }

@@ -429,6 +429,15 @@ impl ItemView for Overlay<'_> {
         self.apply_round_writes(item)
     }
 
+    fn find_write_origin(&mut self, position: Position) -> Result<Option<(DeviceId, i64)>> {
+        if position <= self.committed_head.position {
+            return self.log.find_write_origin(position);
+        }
+        let record = self.records.iter().find(|record| position <= record.positions.get_last());
+        let entry = record.and_then(|record| record.iter_entries().find(|(other, _)| *other == position));
+        Ok(entry.map(|(_, entry)| (entry.header.device, entry.header.timestamp_ms)))
+    }
+
     fn find_cached_item(&self, key: &str) -> Option<&Item> {
         self.item_cache.get_item(key)
     }

@@ -81,6 +81,11 @@ pub trait ItemView {
         visit: &mut dyn FnMut(&str, Version, Option<Position>),
     ) -> Result<()>;
 
+    /// Returns the device and the timestamp of the write at `position`, if the view can read them without a lookup of its key.
+    fn find_write_origin(&mut self, _position: Position) -> Result<Option<(DeviceId, i64)>> {
+        Ok(None)
+    }
+
     /// The default is that of a replica in a test or a simulation.
     fn get_household(&self) -> HouseholdId {
         HouseholdId::default()

@@ -220,7 +220,7 @@ fn check_reads_and_grant(
     related: &RelatedWrites,
 ) -> Result<Option<Cause>> {
     let ignored = related.list_versions();
-    let stale_keys = reads.find_stale_keys_except(view, &ignored)?;
+    let stale_keys = reads.find_changes(view, &ignored)?;
     if !stale_keys.is_empty() {
         return Cause::for_changes(view, Reason::StaleRead, stale_keys, &ignored).map(Some);
     }
@@ -228,5 +228,7 @@ fn check_reads_and_grant(
     let item = view.get_versions(grant)?;
     let is_own = matches!(&item.versions[..], [live] if related.own.contains(&live.version));
     let is_granted = is_own || !(item.is_absent() || item.is_conflict());
-    (!is_granted).then(|| Cause::for_changes(view, Reason::NoGrant, vec![grant.clone()], &related.own)).transpose()
+    (!is_granted)
+        .then(|| Cause::for_changes(view, Reason::NoGrant, vec![(grant.clone(), None)], &related.own))
+        .transpose()
 }

@@ -11,7 +11,7 @@ use serde::{
 };
 
 use super::{Reason, extension::read_element};
-use crate::{DeviceId, Position, Principal, Role, Version, item::LiveVersion, membership, view::ItemView};
+use crate::{DeviceId, Position, Principal, Role, Version, membership, view::ItemView};
 
 /// Bounds the lookups of a refusal, and the size of a contested record.
 pub const MAX_NAMED_CHANGES: usize = 16;
@@ -59,21 +59,32 @@ impl Cause {
     }
 
     /// As [`Self::for_keys`], with the authors that `view` shows. The `ignored` writes are the action's own.
+    ///
+    /// A key's position, that of the write which changed it, spares a lookup. Most held actions are refused, and at the
+    /// authority those lookups would cost as much as the rest of a reconnect.
     pub(crate) fn for_changes(
         view: &mut dyn ItemView,
         reason: Reason,
-        changed_keys: Vec<String>,
+        changes: Vec<(String, Option<Position>)>,
         ignored: &[Version],
     ) -> crate::Result<Self> {
-        let mut authors = Vec::new();
-        // A prefix that cannot be checked is listed itself, and may be empty.
-        for key in changed_keys.iter().take(MAX_NAMED_CHANGES) {
-            let versions = if key.is_empty() { Vec::new() } else { view.get_versions(key)?.versions };
-            let others = versions.into_iter().filter(|live| !ignored.contains(&live.version));
-            let last = others.max_by_key(|live| (live.position.unwrap_or(Position::MAX), live.timestamp_ms));
-            let load_author = |LiveVersion { device, timestamp_ms, .. }| Author::load(view, device, timestamp_ms);
-            authors.push(last.map(load_author).transpose()?);
+        let mut authors = Vec::<Option<Author>>::new();
+        for (key, position) in changes.iter().take(MAX_NAMED_CHANGES) {
+            let mut origin = position.map_or(Ok(None), |position| view.find_write_origin(position))?;
+            // A prefix that cannot be checked is listed itself, and may be empty.
+            if origin.is_none() && !key.is_empty() {
+                let others =
+                    view.get_versions(key)?.versions.into_iter().filter(|live| !ignored.contains(&live.version));
+                let last = others.max_by_key(|live| (live.position.unwrap_or(Position::MAX), live.timestamp_ms));
+                origin = last.map(|live| (live.device, live.timestamp_ms));
+            }
+            let load_author = |(device, time_ms)| match authors.iter().flatten().find(|known| known.device == device) {
+                Some(known) => Ok(Author { time_ms, ..known.clone() }),
+                None => Author::load(view, device, time_ms),
+            };
+            authors.push(origin.map(load_author).transpose()?);
         }
+        let changed_keys = changes.into_iter().map(|(key, _)| key).collect();
         Ok(Self { authors: authors.into(), ..Self::for_keys(reason, changed_keys) })
     }
 
@@ -124,6 +135,66 @@ impl<'de> de::Visitor<'de> for CauseVisitor {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{
+        ActorId, Cursor, EpochId, Knowledge,
+        item::Item,
+        system::is_system_key,
+        token::{Coverage, Read, ReadSet, Selector, SelectorSet},
+    };
+
+    /// A log of writes to these keys, each with its position as its time. It fails a lookup of a user item.
+    struct ScanOnlyView([&'static str; 4]);
+
+    impl ItemView for ScanOnlyView {
+        fn get_knowledge(&mut self) -> crate::Result<Knowledge> {
+            Ok(Knowledge { cursor: Cursor { epoch: EpochId(1), position: 4 }, ..Knowledge::default() })
+        }
+
+        fn contains_cursor(&mut self, _: Cursor) -> crate::Result<bool> {
+            Ok(true)
+        }
+
+        fn get_highest_sequence(&mut self, _: ActorId) -> crate::Result<u64> {
+            Ok(4)
+        }
+
+        fn get_item(&mut self, key: &str) -> crate::Result<Item> {
+            assert!(is_system_key(key), "unexpected lookup of {key:?}");
+            Ok(Item::new(key, Vec::new()))
+        }
+
+        fn list_items(&mut self, _: &str, _: Option<&str>, _: usize) -> crate::Result<Vec<Item>> {
+            Ok(Vec::new())
+        }
+
+        fn scan_changes(
+            &mut self,
+            _: Position,
+            selectors: &SelectorSet<'_>,
+            visit: &mut dyn FnMut(&str, Version, Option<Position>),
+        ) -> crate::Result<()> {
+            for (position, key) in (1..).zip(self.0).filter(|(_, key)| selectors.matches(key.as_bytes())) {
+                visit(key, Version { actor: ActorId(1), sequence: position }, Some(position));
+            }
+            Ok(())
+        }
+
+        fn find_write_origin(&mut self, position: Position) -> crate::Result<Option<(DeviceId, i64)>> {
+            Ok(Some((DeviceId(1), position as i64)))
+        }
+    }
+
+    #[test]
+    fn the_last_authors_of_scanned_changes_are_named_without_a_lookup() {
+        let view = &mut ScanOnlyView(["rule/a", "note", "note", "rule/a"]);
+        let key = Selector::Key { key: "note".to_owned(), versions: Default::default(), is_absent: false };
+        let build_read = |selector| Read { selector, is_flagged: false, coverage: Coverage::AllItems };
+        let reads = [key, Selector::Prefix("rule/".to_owned())].map(build_read).into();
+        let changes = ReadSet { groups: vec![(Knowledge::default(), reads)] }.find_changes(view, &[]).unwrap();
+        let cause = Cause::for_changes(view, Reason::StaleRead, changes, &[]).unwrap();
+        assert_eq!(cause.changed_keys, ["note", "rule/a"]);
+        assert_eq!(Vec::from_iter(cause.authors.iter().flatten().map(|author| author.time_ms)), [3, 4]);
+    }
 
     #[test]
     fn only_a_cause_with_authors_differs_from_the_first_format() {

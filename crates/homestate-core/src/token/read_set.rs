@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{MAX_CHANGED_KEYS, Read, ReadToken, Selector, translate_lost_cursor, unseen_changes::UnseenChanges};
 use crate::{
-    Knowledge, Result, Version,
+    Knowledge, Position, Result, Version,
     erasure::Erasures,
     item::Item,
     system::{get_purge_horizon, get_repair_horizon},
@@ -68,6 +68,15 @@ impl ReadSet {
         view: &mut (impl ItemView + ?Sized),
         ignored: &[Version],
     ) -> Result<Vec<String>> {
+        Ok(self.find_changes(view, ignored)?.into_iter().map(|(key, _)| key).collect())
+    }
+
+    /// As [`Self::find_stale_keys_except`], with the position of each key's last unseen write if the scan has found one.
+    pub(crate) fn find_changes(
+        &self,
+        view: &mut (impl ItemView + ?Sized),
+        ignored: &[Version],
+    ) -> Result<Vec<(String, Option<Position>)>> {
         if self.groups.is_empty() {
             return Ok(Vec::new());
         }
@@ -102,10 +111,11 @@ impl ReadSet {
             for read in reads {
                 let is_scannable = is_scannable && (erasures.is_empty() || !erasures.may_affect(read, position));
                 match &read.selector {
-                    Selector::Prefix(prefix) => stale_keys.extend((!is_scannable).then(|| prefix.clone())),
+                    Selector::Prefix(prefix) => stale_keys.extend((!is_scannable).then(|| (prefix.clone(), None))),
                     Selector::Key { key, versions, is_absent } => {
                         let is_scannable = is_scannable && translated.is_none();
-                        if is_scannable && !changes.has_unseen_write(key, knowledge) {
+                        let unseen_position = changes.find_unseen_write(key, knowledge);
+                        if is_scannable && unseen_position.is_none() {
                             continue;
                         }
                         // A reupload can bring back a write that the reader had already superseded and compacted.
@@ -116,7 +126,7 @@ impl ReadSet {
                             || !has_versions(view, versions.iter().copied())?
                             || !is_item_current(&view.get_versions(key)?, versions, *is_absent, ignored)
                         {
-                            stale_keys.insert(key.clone());
+                            stale_keys.insert(key.clone(), unseen_position.filter(|_| is_proven_stale));
                         }
                     }
                 }

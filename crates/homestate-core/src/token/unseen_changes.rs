@@ -1,6 +1,6 @@
 //! One scan of the log for reads of any number of read points.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
@@ -10,8 +10,9 @@ use crate::{ActorId, Knowledge, Position, Result, Version, knowledge::VersionVec
 
 #[derive(Default)]
 pub(super) struct UnseenChanges {
-    /// The first [`MAX_CHANGED_KEYS`] keys that have a write which a read of their prefix had not seen.
-    pub listed_keys: BTreeSet<String>,
+    /// The first [`MAX_CHANGED_KEYS`] keys that have a write which a read of their prefix had not seen, each with
+    /// the position of the last such write.
+    pub listed_keys: BTreeMap<String, Option<Position>>,
     /// For each key that was read, each actor's last write after the oldest cursor, newest first.
     last_writes: FxHashMap<String, Vec<(Position, Version)>>,
 }
@@ -40,8 +41,12 @@ impl UnseenChanges {
             }
             let mut is_missed = false;
             readers.visit_prefix_groups(key, |readers| is_missed = is_missed || readers.is_missed(position, version));
-            if is_missed && changes.listed_keys.insert(key.to_owned()) && changes.listed_keys.len() > MAX_CHANGED_KEYS {
-                changes.listed_keys.pop_last();
+            if is_missed {
+                let last_position = changes.listed_keys.entry(key.to_owned()).or_default();
+                *last_position = Some(position).max(*last_position);
+                if changes.listed_keys.len() > MAX_CHANGED_KEYS {
+                    changes.listed_keys.pop_last();
+                }
             }
         })?;
         for writes in changes.last_writes.values_mut() {
@@ -61,11 +66,11 @@ impl UnseenChanges {
         !self.last_writes.is_empty()
     }
 
-    /// Reports whether a read of `key` with `knowledge`, which the scan included, had not seen one of the key's writes.
-    pub fn has_unseen_write(&self, key: &str, knowledge: &Knowledge) -> bool {
+    /// Returns the position of the last write to `key` that a read with `knowledge`, which the scan included, had not seen.
+    pub fn find_unseen_write(&self, key: &str, knowledge: &Knowledge) -> Option<Position> {
         let writes = self.last_writes.get(key).into_iter().flatten();
         let mut later_writes = writes.take_while(|(position, _)| *position > knowledge.cursor.position);
-        later_writes.any(|(_, version)| !knowledge.unpositioned.contains(*version))
+        later_writes.find(|(_, version)| !knowledge.unpositioned.contains(*version)).map(|(position, _)| *position)
     }
 }
 

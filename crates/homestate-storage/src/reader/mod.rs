@@ -17,7 +17,7 @@ use std::{
 };
 
 use homestate_core::{
-    ActorId, Cursor, HouseholdId, Knowledge, Position, Version,
+    ActorId, Cursor, DeviceId, HouseholdId, Knowledge, Position, Version,
     batch::Operation,
     item::Item,
     knowledge::EpochHistory,
@@ -230,6 +230,15 @@ impl ItemView for HouseholdReader<'_> {
 
     fn get_versions(&mut self, key: &str) -> homestate_core::Result<Item> {
         self.read(|log| log.get_versions(key))
+    }
+
+    fn find_write_origin(&mut self, position: Position) -> homestate_core::Result<Option<(DeviceId, i64)>> {
+        self.read(|log| {
+            let Some((record, files)) = log.find_record(position, Columns::Keys)? else { return Ok(None) };
+            record.load_keys(files)?;
+            let entry = record.find_entries(|other, _| other == position).next();
+            Ok(entry.map(|(_, entry)| (entry.header.device, entry.header.timestamp_ms)))
+        })
     }
 
     fn count_value_bytes(&self, item: &Item) -> usize {

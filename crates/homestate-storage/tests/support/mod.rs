@@ -169,6 +169,11 @@ pub fn assert_logs_match(actual: &mut dyn HouseholdLog, expected: &mut MemoryLog
         }
     }
 
+    for live in expected.iter_items().flat_map(|item| item.versions.clone()).take(50) {
+        let origin = actual.find_write_origin(live.position.unwrap()).unwrap();
+        assert_eq!(origin, Some((live.device, live.timestamp_ms)), "the origin of {}", live.version);
+    }
+
     let horizon = actual.get_compaction_horizon().unwrap();
     assert!(horizon <= head.position);
     let live_versions: BTreeSet<_> = expected.iter_items().flat_map(|item| item.get_version_ids()).collect();

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use homestate_consensus::{ClusterMap, Consensus, NodeState};
+use homestate_consensus::{ClusterMap, Consensus, Layout, NodeState};
 use homestate_core::{HouseholdId, wire::AddressList};
+use parking_lot::Mutex;
 use rand::{SeedableRng, rngs::SmallRng, seq::SliceRandom};
 
 use crate::{Node, NodeId, config::NODE_PLACEHOLDER, household::Command};
@@ -15,11 +16,19 @@ pub(crate) struct PublicAddresses {
     /// `public_addresses` of the node's configuration.
     configured: Vec<String>,
     consensus: Consensus,
+    /// With the map from which it was computed.
+    layout: Mutex<Option<(Arc<ClusterMap>, Arc<Layout>)>>,
 }
 
 impl PublicAddresses {
     pub fn new(configured: Vec<String>, consensus: Consensus) -> Self {
-        Self { configured, consensus }
+        Self { configured, consensus, layout: Mutex::default() }
+    }
+
+    fn get_layout(&self, map: &Arc<ClusterMap>) -> Arc<Layout> {
+        let mut layout = self.layout.lock();
+        layout.take_if(|(known, _)| !Arc::ptr_eq(known, map));
+        layout.get_or_insert_with(|| (map.clone(), Arc::new(map.get_layout()))).1.clone()
     }
 
     /// Returns the addresses at which the devices of `household` connect. They change only with the cluster.
@@ -31,8 +40,9 @@ impl PublicAddresses {
             let placements = map.get_placements();
             let is_allowed = |node: NodeId| placements.get_rule(household.shard).allows_node(&map.nodes[&node].info);
             let nodes =
-                choose_nodes(iter_active_nodes(&map).filter(|(_, (node, _))| is_allowed(*node)), household.suffix);
-            addresses.extend(nodes.into_iter().filter_map(|(node, _)| self.get_public_address(node)));
+                iter_active_nodes(&map).map(|(zone, (node, _))| (zone, node)).filter(|(_, node)| is_allowed(*node));
+            let nodes = choose_nodes(nodes, self.get_layout(&map).get_targets(household.shard), household.suffix);
+            addresses.extend(nodes.into_iter().filter_map(|node| self.get_public_address(node)));
         }
         AddressList { issued_at_ms: self.consensus.get_cluster_time_ms().unwrap_or(0) as i64, addresses }
     }
@@ -75,11 +85,17 @@ pub(crate) async fn push_address_lists(node: Arc<Node>) {
     }
 }
 
-/// Returns the `nodes` that `seed` selects. Each comes with its zone. The zones take
-/// turns, so a device that tries the addresses in order passes a lost zone at its next attempt.
-fn choose_nodes<'a, T: Copy>(nodes: impl Iterator<Item = (&'a str, T)>, seed: u64) -> Vec<T> {
+/// Returns the shard's `targets`, and further `nodes` that `seed` selects. Each of `nodes` comes with its zone. The zones
+/// take turns, so a device that tries the addresses in order passes a lost zone at its next attempt. The targets campaign
+/// in their order, so that attempt usually reaches the next leader.
+fn choose_nodes<'a, T: Copy + PartialEq>(
+    nodes: impl Iterator<Item = (&'a str, T)>,
+    targets: &[T],
+    seed: u64,
+) -> Vec<T> {
     let mut nodes: Vec<_> = nodes.collect();
     nodes.shuffle(&mut SmallRng::seed_from_u64(seed));
+    nodes.sort_by_key(|(_, node)| targets.iter().position(|target| target == node).unwrap_or(usize::MAX));
     let mut zones: Vec<(&str, Vec<T>)> = Vec::new();
     for (zone, address) in nodes {
         match zones.iter_mut().find(|(name, _)| *name == zone) {
@@ -98,11 +114,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn consecutive_addresses_are_in_different_zones_and_every_node_is_used() {
+    fn targets_come_first_consecutive_addresses_are_in_different_zones_and_every_node_is_used() {
         let nodes: Vec<String> = (0..48).map(|index| format!("{}{index}", ["a", "b", "c"][index % 3])).collect();
         let mut used = BTreeSet::new();
         for seed in 0..1000 {
-            let addresses = choose_nodes(nodes.iter().map(|address| (&address[..1], address.as_str())), seed);
+            let targets = ["b4", "a9", "c2"];
+            let addresses = choose_nodes(nodes.iter().map(|address| (&address[..1], address.as_str())), &targets, seed);
+            assert_eq!(addresses[..3], targets);
             assert_eq!(addresses.iter().collect::<BTreeSet<_>>().len(), MAX_ADDRESS_COUNT);
             let mut pairs = addresses.iter().zip(addresses.iter().cycle().skip(1));
             assert!(pairs.all(|(address, next)| address[..1] != next[..1]), "{addresses:?}");

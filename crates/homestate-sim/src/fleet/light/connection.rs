@@ -337,6 +337,9 @@ impl<'a> SessionDriver<'a> {
             Some(Message::Heartbeat) => self.liveness.record_heartbeat(now),
             Some(message) => self.apply_message(&mut replica, message, now)?,
         }
+        if self.device.is_probe_due.swap(false, Relaxed) && self.phase == ConnectionPhase::Synced {
+            _ = self.session.send_ping();
+        }
         let mut outgoing = Vec::new();
         while let Some(event) = self.session.poll_event(&mut replica)? {
             outgoing.extend(self.handle_event(&mut replica, event, &connection.address)?);

@@ -13,7 +13,14 @@ mod setup;
 mod tests;
 mod verify;
 
-use std::{io, sync::Arc, time::Duration};
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use anyhow::{Context as _, Result};
 use homestate::{ConnectionPhase, connection_policy::Route};
@@ -42,6 +49,9 @@ use super::{
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// In the background, a device notices a dead connection only at its next keepalive, which the drain cannot wait for. So
+/// those of an unsettled household send pings, as they would on entering the foreground.
+const PROBE_INTERVAL_S: f64 = 10.0;
 
 pub struct LightHousehold {
     context: Arc<Context>,
@@ -62,6 +72,8 @@ struct LightDevice {
     route: Mutex<Route>,
     /// It has saved a write or an action.
     changed: Notify,
+    /// Its next step sends a ping.
+    is_probe_due: AtomicBool,
 }
 
 struct State {
@@ -220,7 +232,15 @@ impl LightHousehold {
             }
         }
         self.context.drain.cancelled().await;
+        let mut probe_s = run.measured_duration_s + draw_uniform(rng, [PROBE_INTERVAL_S, 2.0 * PROBE_INTERVAL_S]);
         while let Some(description) = self.find_unsettled_device() {
+            if self.get_timeline().get_time_s() > probe_s {
+                probe_s += PROBE_INTERVAL_S;
+                for device in &self.devices {
+                    device.is_probe_due.store(true, Ordering::Relaxed);
+                    device.changed.notify_one();
+                }
+            }
             if self.get_timeline().get_time_s() > run.measured_duration_s + run.drain_timeout_s {
                 return Ok(Some(description));
             }

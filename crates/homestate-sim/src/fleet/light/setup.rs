@@ -181,6 +181,7 @@ impl LightHousehold {
             link: Link::new(derive_rng(rng.random(), "link", 0)),
             route: Mutex::new(Route::new(AddressBook::new(enrollment.addresses, enrollment.leader_address))),
             changed: Default::default(),
+            is_probe_due: Default::default(),
         };
         let devices = saved.enrollments.into_iter().enumerate().map(create_device).collect();
         let state = State {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use homestate_consensus::{ClusterMap, Consensus, Layout, NodeState};
+use homestate_consensus::{ClusterMap, Consensus, NodeState, placement::Layout};
 use homestate_core::{HouseholdId, wire::AddressList};
 use parking_lot::Mutex;
 use rand::{SeedableRng, rngs::SmallRng, seq::SliceRandom};

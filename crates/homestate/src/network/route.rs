@@ -51,10 +51,11 @@ impl Route {
 
     /// Returns the addresses in the order in which to try them. `rotation` spreads devices over the nodes.
     pub fn list_addresses(&self, rotation: usize) -> Vec<String> {
-        // The cloud's list alternates zones, so an address next to the preferred one survives the loss of its zone.
+        // The cloud's list alternates zones, so the address after the preferred one survives the loss of its zone. It starts
+        // with the household's replicas in the order of their election, so that address is usually the next leader's.
         let issued = self.book.get_issued_addresses();
         let preferred_index = issued.iter().position(|address| self.book.preferred.as_ref() == Some(address));
-        let rotation = preferred_index.map_or(rotation, |index| index + [1, issued.len() - 1][rotation % 2]);
+        let rotation = preferred_index.map_or(rotation, |index| index + 1);
         let mut addresses = self.book.list_addresses(rotation);
         addresses.sort_by_key(|address| {
             let is_unresponsive =
@@ -172,14 +173,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_second_address_is_in_either_zone_other_than_that_of_the_preferred_one() {
+    fn the_second_address_is_the_one_after_the_preferred_one() {
         let addresses = Vec::from(["a:1", "b:1", "c:1", "a:2", "b:2", "c:2"].map(str::to_owned));
-        for preferred in &addresses {
+        for (preferred, next) in addresses.iter().zip(addresses.iter().cycle().skip(1)) {
             let route = Route::new(AddressBook::new(addresses.clone(), Some(preferred.clone())));
             let orders = Vec::from_iter((0..addresses.len()).map(|rotation| route.list_addresses(rotation)));
             assert!(orders.iter().all(|order| order[0] == *preferred && order.len() == addresses.len()));
-            let zones = BTreeSet::from_iter(orders.iter().map(|order| &order[1][..1]));
-            assert!(zones.len() == 2 && !zones.contains(&preferred[..1]), "{orders:?}");
+            assert!(orders.iter().all(|order| order[1] == *next && next[..1] != preferred[..1]), "{orders:?}");
         }
     }
 

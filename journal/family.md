@@ -96,7 +96,9 @@ violation. Its first failures were its own: it recorded reads of keys that its h
 | An item that the submitter writes | Not built: it could be forged, and is absent when the submitter is lost |
 | A trailer in the record's item | Chosen. It expires, replicates and is restored with the record |
 
-A trail has at most 16 KiB and names at most 16 changed keys. The household sees at most 8 KiB of a payload, and only one that the cloud
+A trail has at most 1 KiB of reads, and a status names at most 16 changed keys. The first limit was 16 KiB: a record of hundreds of reads
+then had 6.8 KB in place of 219 bytes on every device's link, which broke the byte bound of `--links`.
+The household sees at most 8 KiB of a payload, and only one that the cloud
 has to read anyway. A signed-in member's payload reaches the gate only because the cloud submits for that member, so it is not kept.
 The submitter keeps 64 MiB of its own payloads for 90 days. Each page of `action list` reads all recent records, since no index has their order.
 
@@ -125,4 +127,5 @@ Only the end-to-end tests run the server's wake-up queue. The simulator runs the
 | 2330002181 | A repair created an ended watch again, which made the commit `unverifiable` | An ended watch stays ended |
 | 2330000026, 2330002114 | Damage destroyed a refused dependency, and the workload never submitted it again | It does |
 | 2340000843 | Damage and a cloud restore destroyed both copies of a success write, and the repair's report named its key | The simulator exempts only the keys that a report names |
-| 2340000672 | The `--links` scenario sent 40,313 bytes against a bound of 40,016 | Not traced. That scenario has no actions of this kind |
+| 2340000672 | The `--links` scenario sent 40,313 bytes against a bound of 40,016 | The limit of 1 KiB of reads in a trail |
+| 2340001384 | After an override a dependency's writes were applied again, and then the originals returned. The merged record names one set, so the other made the dependent `stale_read` | The writes that any live version of the record names are ignored. Once a later outcome replaces those versions, the needless refusal is possible again |

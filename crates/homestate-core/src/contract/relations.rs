@@ -18,7 +18,7 @@ use super::{
 use crate::{
     DeviceId, Error, Result, Version,
     item::PreparedWrite,
-    model::lost_report::find_reports,
+    model::{lost_report::find_reports, record::list_recorded_write_versions},
     request::Context,
     system::{self, SystemKey},
     view::{ItemView, Transaction},
@@ -146,9 +146,13 @@ impl RelatedWrites {
         let mut list_versions = |request_ids: &[String]| -> Result<Vec<Version>> {
             let mut versions = Vec::new();
             for request_id in request_ids {
-                let record = get_record(view, &ActionId::new(request_id, submitter))?;
+                let id = ActionId::new(request_id, submitter);
+                let record = get_record(view, &id)?;
                 let Some(commit) = record.as_ref().and_then(ActionRecord::get_commit) else { continue };
                 versions.extend(commit.get_write_versions());
+                if commit.rewrite_count > 0 {
+                    versions.extend(list_recorded_write_versions(view, &id)?);
+                }
                 if commit.outcome == Some(Outcome::Succeeded) {
                     versions
                         .extend(WriteId::for_success(request_id).find_versions(view, submitter)?.into_iter().flatten());

@@ -272,6 +272,17 @@ fn decode_record(item: &Item) -> Result<Option<ActionRecord>> {
     })
 }
 
+/// Lists the writes that the live versions of a record name. They differ if a commit's original writes have returned after
+/// the override of a restore hold, and the merged record names only one set.
+pub(crate) fn list_recorded_write_versions(view: &mut dyn ItemView, id: &ActionId) -> Result<Vec<Version>> {
+    let mut versions = Vec::new();
+    for value in view.get_item(&id.build_key(ACTION_PREFIX))?.iter_values() {
+        let record: ActionRecord = system::decode_value(value)?;
+        versions.extend(record.get_commit().into_iter().flat_map(Commit::get_write_versions));
+    }
+    Ok(versions)
+}
+
 /// Stores the merge of versions whose outcomes contradict each other, which an earlier release merges differently.
 pub(crate) fn replace_contradicting_versions(
     transaction: &mut dyn Transaction,

@@ -14,8 +14,8 @@ use crate::{
     token::{Read, Selector},
 };
 
-/// The reads that exceed it are only counted.
-const MAX_TRAIL_BYTES: usize = 16 << 10;
+/// The reads that exceed it are only counted, because every device downloads the record.
+const MAX_READS_BYTES: usize = 1 << 10;
 /// Of the payload, and of the policy's terms. A larger one is omitted.
 const MAX_PART_BYTES: usize = 8 << 10;
 /// Holds a few reads without a reallocation.
@@ -109,8 +109,9 @@ impl Trail {
             append_document(&mut bytes, &None::<KindPolicy>)?;
         }
         append_document(&mut bytes, &(payload.filter(|text| text.as_str().len() <= MAX_PART_BYTES), read_count))?;
+        let max_bytes = bytes.len() + MAX_READS_BYTES;
         while let Some(read) = reads.next()
-            && append_within(&mut bytes, &read, MAX_TRAIL_BYTES)?
+            && append_within(&mut bytes, &read, max_bytes)?
         {}
         Ok(Self(bytes.into()))
     }

@@ -1,7 +1,7 @@
 //! `depends_on` and `writes_on_success`.
 
 use homestate::action::{Action, ActionWrite, Consistency, Executor, Outcome, Reason};
-use homestate_core::contract::Request;
+use homestate_core::{contract::Request, restore};
 
 use crate::{approvals::get_logged_status, groups::assert_gate_is_empty, world::*};
 
@@ -187,4 +187,33 @@ fn dependency_whose_record_a_restore_has_lost_waits_for_its_report() {
         assert_eq!(world.get_status(LAPTOP, "hotel").reason, expected);
         assert_gate_is_empty(&mut world);
     }
+}
+
+#[test]
+fn dependent_action_ignores_the_original_writes_that_return_after_an_override() {
+    let mut world = World::create_with_shares([0; 3]);
+    let plan_write = |request_id, depends_on| Action {
+        executor: Executor::None,
+        writes_on_success: Vec::new(),
+        ..plan_step(&world, "book", request_id, depends_on)
+    };
+    let (flight, hotel) = (plan_write("flight", &[]), plan_write("hotel", &["flight"]));
+    world.connect(LAPTOP);
+    let backup = world.log.clone();
+    world.get_store(LAPTOP).submit_action(flight).unwrap();
+    world.step_device(LAPTOP, Vec::new());
+    for _ in 0..3 {
+        let mut messages = world.take_cloud_messages(LAPTOP);
+        messages.retain(|message| !matches!(message, homestate_core::wire::Message::Log(_)));
+        world.step_device(LAPTOP, messages);
+    }
+    world.disconnect(LAPTOP);
+    world.sync(PHONE);
+    world.restore_snapshot(backup);
+    world.sync(LAPTOP);
+    world.send_as_operator(homestate_core::request::Request::Restore(restore::Request::OverrideHold)).unwrap();
+    (0..2).for_each(|_| world.sync_all());
+    assert_eq!(get_values(&world, LAPTOP, "trip"), ["flight pending"; 2]);
+    assert_eq!(world.submit_and_sync(LAPTOP, hotel).reason, None);
+    assert_eq!(get_values(&world, LAPTOP, "trip"), ["hotel pending"]);
 }

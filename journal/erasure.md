@@ -25,3 +25,10 @@ neither property, so the tool exists only with `--allow-erase`, and none deletes
 
 **The simulator's removed devices ignore `EraseStore`,** so that they keep relaying as an earlier release does. It checks the
 message's conditions against the archive, and its effect on a copy of the store.
+
+**Open.** One seed (303 with `--add-kinds erasure`, at b7a37cad) ended with an erased value in a store that had been repaired
+after damage. Later commits changed the seed, and 500 further seeds with `device-damage` did not repeat it. The table that
+held the value is unknown.
+
+**Size.** With 150,000 erased keys beside 68 MB of other values, `erase --wait` took 3.0 s and another device's sync 1.5 s
+(test profile, three local nodes, a loaded machine, one run).

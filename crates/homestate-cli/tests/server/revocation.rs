@@ -80,7 +80,7 @@ fn read_time_s() -> f64 {
 }
 
 async fn create_devices(admin: AdminClient, directory: std::path::PathBuf) -> Vec<Device> {
-    let policy = Some(json!({ "kinds": { "buy": { "consistency": "escrow" } } }).into());
+    let policy = Some(json!({ "kinds": { "buy": { "consistency": "escrow" }, "book": {} } }).into());
     let household =
         admin.create_household(&CreateHousehold { name: "home".into(), policy, ..Default::default() }).await.unwrap();
     let mut devices = Vec::new();

@@ -229,6 +229,9 @@ The last row lets whichever device connects alone take its whole target and leav
 The chosen rule stores the absent devices in the ledger, so the split does not depend on who else is connected. The two further refusals came with one
 stale read fewer. A rule by the session's age was not built: it needs a timer, and a write for each long idle session.
 
+`measure_revocation` ran once afterwards, in a development build at a load average of 150, with 3,000 devices of which 750 were partitioned. No spend exceeded a share.
+A revocation took up to 5.8 s and a re-split 2.5 s, which says nothing about the aims. The figures of an idle machine are still those above.
+
 ## Prior art
 
 - Bounded counters, as search excerpts of [a lesson on escrow and rights transfer](https://jepemo.github.io/lessons/crdts-and-coordination-avoidance/011.html)

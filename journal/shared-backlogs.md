@@ -87,6 +87,13 @@ spend then overtook the release that it needed.
 - Saving a transaction holds the store's lock, about 25 ms for 1,000 items, and an action takes that lock about six times.
 - Requests leave in order, so an action that cannot overtake holds back later ones.
 
+### The checker does not know of overtaking
+
+`start_transaction` in its `knowledge.rs` gives a gated commit its submitter's whole past, and the cloud then counts as having that. So it
+can report P2 for a replica that lacks an overtaken write. Seed 560878 with `--max-batch-bytes 1` did so in a build shortly before 61ce7ac9: an action without reads or writes overtook
+a put, and another device read the log before that put's position. It was the only such finding among 1,500 seeds with 718 overtaking actions. A commit
+without writes should pass on only its submitter's writes under its reads. That is not built.
+
 ## The other workloads
 
 One run each with seed 8801, at a load average of 100 to 150, so only the checks and the bytes mean anything. Each passed the checker.

@@ -434,8 +434,12 @@ impl ItemView for Overlay<'_> {
             return self.log.find_write_origin(position);
         }
         let record = self.records.iter().find(|record| position <= record.positions.get_last());
-        let entry = record.and_then(|record| record.iter_entries().find(|(other, _)| *other == position));
-        Ok(entry.map(|(_, entry)| (entry.header.device, entry.header.timestamp_ms)))
+        let entry = record.and_then(|Record { positions, batch }| {
+            // A round's positions have no gaps.
+            let mut row_positions = positions.get_first()..;
+            find_entries(&batch.versions, &batch.keys, move |_| row_positions.next() == Some(position)).next()
+        });
+        Ok(entry.map(|entry| (entry.header.device, entry.header.timestamp_ms)))
     }
 
     fn find_cached_item(&self, key: &str) -> Option<&Item> {

@@ -43,7 +43,6 @@ function renderAllowanceForm(state, parents) {
     if (!existing && state.budgets.some((budget) => budget.name === name)) throw new Error(`another budget is named ${name}.`);
     const limit = parseAmount(state.view.allowanceAmount ?? "", parent.currency);
     await callOperation("budget/set", { name, limit, currency: parent.currency, period, parent: parent.name, member });
-    state.updateView({ allowanceAmount: "" });
   };
   const fields = [
     createSelect(state, "Member", "allowanceMember", members.map((name) => [name, name])),

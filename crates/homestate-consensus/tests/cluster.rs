@@ -5,7 +5,7 @@ mod support;
 use std::time::Duration;
 
 use bytes::Bytes;
-use homestate_consensus::{ClusterChange, Error, FaultInjection, NodeState, Priority};
+use homestate_consensus::{ClusterChange, CommittedEntry, Error, FaultInjection, NodeState, Priority, StateMachine};
 use support::{Cluster, SHARD_COUNT};
 
 #[tokio::test]
@@ -117,6 +117,23 @@ async fn isolated_leader_neither_commits_nor_confirms() {
     cluster.append_to_all_shards(10).await;
     handle.set_faults(FaultInjection { send_delay: Duration::from_millis(2), ..Default::default() });
     cluster.wait_until_converged().await;
+}
+
+#[tokio::test]
+async fn entry_that_the_leader_cannot_apply_is_not_confirmed_and_the_replica_is_rebuilt() {
+    let mut cluster = Cluster::start(3);
+    cluster.append_to_all_shards(10).await;
+    cluster.wait_until_converged().await;
+    let leader = cluster.get_handle(1).find_leader(0).await.unwrap();
+    // The next entry then does not follow the state machine's last one.
+    let state_machine = cluster.get_state_machine(leader.node);
+    let entry = CommittedEntry { index: state_machine.get_applied_index(0) + 1, data: Bytes::from("foreign") };
+    state_machine.apply(0, &[entry]).unwrap();
+    let result = cluster.get_handle(leader.node).propose(0, leader.term, Bytes::from("x"), Priority::Deferrable).await;
+    assert!(matches!(result, Err(Error::OutcomeUnknown { .. } | Error::NotLeader { .. })), "{result:?}");
+    cluster.append_to_all_shards(10).await;
+    cluster.wait_until_converged().await;
+    assert!(!cluster.get_state_machine(leader.node).get_payloads(0).contains(&Bytes::from("foreign")));
 }
 
 #[tokio::test]

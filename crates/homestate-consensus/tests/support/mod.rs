@@ -136,6 +136,10 @@ impl Cluster {
         self.machines[&node].handle.as_ref().unwrap()
     }
 
+    pub fn get_state_machine(&self, node: NodeId) -> &MemoryStateMachine {
+        &self.machines[&node].state_machine
+    }
+
     fn iter_handles(&self) -> impl Iterator<Item = &Consensus> {
         self.machines.values().filter_map(|machine| machine.handle.as_ref())
     }

@@ -82,6 +82,9 @@ struct Arguments {
     /// The writes per second of all those households. The default is a node's average in a fleet of 84.
     #[arg(long, default_value_t = 1_240.0, value_name = "WRITES_PER_S")]
     steady_rate: f64,
+    /// The pings per second of all those households, each of which a quorum confirms.
+    #[arg(long, default_value_t = 0.0, value_name = "PINGS_PER_S")]
+    steady_ping_rate: f64,
     #[arg(long, default_value_t = 60.0)]
     steady_duration_s: f64,
     /// The nodes of homestate's gate benchmark. A single node has no replication.
@@ -193,6 +196,8 @@ fn main() -> Result<()> {
         "--node-count {} needs --systems homestate and --benchmarks gate",
         arguments.node_count
     );
+    let ping_rate = arguments.steady_ping_rate;
+    ensure!(ping_rate.is_finite() && ping_rate >= 0.0, "--steady-ping-rate is {ping_rate}, expected a number from 0");
     let work = Work::load(&arguments.workload, arguments.scale)?;
     let cores_each = arguments.server_core_count.map_or(work.workload.servers.cores_each, usize::from);
     let cores = Cores::assign(arguments.node_count, cores_each)?;

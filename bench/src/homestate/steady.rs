@@ -95,18 +95,27 @@ impl ThinDevice {
         Ok(())
     }
 
-    /// Returns once every write of the household has arrived or is acknowledged.
-    async fn exchange_writes(mut self, start_time: Instant) -> Result<Self> {
+    /// Returns once every write of the household has arrived or is acknowledged, and each ping is answered.
+    async fn exchange_writes(mut self, start_time: Instant, ping_times_s: Vec<f64>) -> Result<Self> {
+        let (mut ping_count, mut pong_count) = (0, 0);
         let (plan, index, mut sent_count) = (self.plan.clone(), self.id.0 as usize - 1, 0);
-        while plan.iter().zip(self.sequences).any(|(writes, sequence)| sequence < writes.len() as u64) {
+        while pong_count < ping_times_s.len()
+            || plan.iter().zip(self.sequences).any(|(writes, sequence)| sequence < writes.len() as u64)
+        {
+            let ping_delay = ping_times_s.get(ping_count).map(|time_s| Duration::from_secs_f64(*time_s));
             let next = plan[index].get(sent_count);
             tokio::select! {
                 () = sleep_until(start_time + next.map_or(Duration::ZERO, |write| write.delay)), if next.is_some() => {
                     sent_count += 1;
                     self.send_write(sent_count as u64, &plan[index][sent_count - 1]).await?;
                 }
+                () = sleep_until(start_time + ping_delay.unwrap_or_default()), if ping_delay.is_some() => {
+                    ping_count += 1;
+                    self.connection.send(&Message::Ping { id: ping_count as u64 }).await?;
+                }
                 message = self.connection.receive() => match message? {
                     Message::Log(chunk) => self.check_chunk(&chunk, start_time)?,
+                    Message::Pong { .. } => pong_count += 1,
                     Message::Seen(seen) => {
                         self.sequences[index] = self.sequences[index].max(seen.get_sequence(ActorId(self.id.0)));
                     }
@@ -149,7 +158,12 @@ pub async fn run_steady_state(environment: &Environment) -> Result<Measurements>
     let (start_cpu_s, start_bytes) = (cluster.read_settled_cpu_s().await?, cluster.read_written_bytes()?);
     let (start_time, duration) = (Instant::now(), Duration::from_secs_f64(arguments.steady_duration_s));
     eprintln!("measuring the steady state for {duration:?}");
-    let tasks = try_join_all(devices.into_iter().map(|device| tokio::spawn(device.exchange_writes(start_time))));
+    let ping_rate = arguments.steady_ping_rate / devices.len() as f64;
+    let rng = &mut derive_rng(environment.work.workload.seed, "pings", 0);
+    let tasks = try_join_all(devices.into_iter().map(|device| {
+        let ping_times_s = draw_arrivals(rng, ping_rate, [0.0, arguments.steady_duration_s]);
+        tokio::spawn(device.exchange_writes(start_time, ping_times_s))
+    }));
     let devices = timeout(duration + STATE_TIMEOUT, tasks).await.context("a write has not reached every device")??;
     let devices = devices.into_iter().collect::<Result<Vec<_>>>()?;
     let cpu_s = cluster.read_settled_cpu_s().await? - start_cpu_s;

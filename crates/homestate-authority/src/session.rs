@@ -83,13 +83,14 @@ fn is_user_upload(message: &Message) -> bool {
 }
 
 impl Authority {
-    /// Reports whether the next round may wait some milliseconds, because it has only user writes and reconnects.
+    /// Reports whether the next round may wait some milliseconds, because it has only user writes, pings and reconnects.
     pub fn is_input_deferrable(&self) -> bool {
         let mut sessions = self.sessions.values().filter(|session| !session.inbox.is_empty()).peekable();
         sessions.peek().is_some()
             && sessions.all(|session| {
-                session.phase != Phase::Synchronized && session.principal.has_store()
-                    || session.inbox.iter().all(is_user_upload)
+                let is_deferrable = |message| is_user_upload(message) || matches!(message, &Message::Ping { .. });
+                session.principal.has_store()
+                    && (session.phase != Phase::Synchronized || session.inbox.iter().all(is_deferrable))
             })
     }
 

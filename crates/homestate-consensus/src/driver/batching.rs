@@ -90,8 +90,8 @@ impl BatchCycle {
         self.entry_count += entry_count;
     }
 
-    pub fn record_request(&mut self, is_deferrable: bool) {
-        self.has_urgent_request |= !is_deferrable;
+    pub fn record_urgent_request(&mut self) {
+        self.has_urgent_request = true;
     }
 
     pub fn record_append(&mut self, peer: NodeId, is_deferrable: bool, now: Instant) {
@@ -198,13 +198,12 @@ mod tests {
         cycle.record_append(2, true, get_time(16));
         cycle.record_append(3, false, get_time(17));
         cycle.record_write();
-        cycle.record_request(true);
         assert_eq!(advance(&mut cycle, 20), None);
         assert_eq!(cycle.get_wait(get_time(20), false, false), Some(Wait { deadline: get_time(30), may_pause: false }));
 
         // The write is deferred at the end of a cycle, until an urgent request is due.
         assert!(cycle.is_write_deferred(get_time(28)));
-        cycle.record_request(false);
+        cycle.record_urgent_request();
         assert_eq!(advance(&mut cycle, 28), Some(Urgency::Urgent));
         assert!(!cycle.is_write_deferred(get_time(28)));
         cycle.record_write();

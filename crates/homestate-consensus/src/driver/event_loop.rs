@@ -37,6 +37,7 @@ const COLLECTOR_DELAY_DIVISOR: u32 = 4;
 
 pub(super) enum Event {
     Request(Request, oneshot::Sender<Result<Reply>>),
+    DeferrableRequest(Request, oneshot::Sender<Result<Reply>>),
     /// The function reports whether the request has expired.
     ExpiringRequest(Request, Box<dyn Fn() -> bool + Send>, oneshot::Sender<Result<Reply>>),
     Packet(NodeId, Packet),
@@ -235,8 +236,10 @@ impl EventLoop {
 
     fn handle_event(&mut self, event: Event, now: Instant) {
         match event {
+            Event::Request(request @ Request::Propose { priority: Priority::Deferrable, .. }, reply)
+            | Event::DeferrableRequest(request, reply) => self.collected.push((request, reply)),
             Event::Request(request @ (Request::Propose { .. } | Request::ReadBarrier { .. }), reply) => {
-                self.cycle.record_request(matches!(request, Request::Propose { priority: Priority::Deferrable, .. }));
+                self.cycle.record_urgent_request();
                 self.collected.push((request, reply));
             }
             Event::ExpiringRequest(_, has_expired, reply) if has_expired() => {

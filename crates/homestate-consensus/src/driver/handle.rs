@@ -84,6 +84,13 @@ impl Consensus {
         self.submit_request(Request::ReadBarrier { shard, term })
     }
 
+    /// As [`Self::start_read_barrier`], but the barrier may wait as a [deferrable](Priority::Deferrable) entry does.
+    pub fn start_deferrable_barrier(&self, shard: ShardId, term: u64) -> PendingReply {
+        let (sender, receiver) = oneshot::channel();
+        let _ = self.events.0.send(Event::DeferrableRequest(Request::ReadBarrier { shard, term }, sender));
+        PendingReply(receiver)
+    }
+
     /// Appends `data` if this node leads `shard` in `term`. Resolves to the entry's index once it is committed and
     /// [`StateMachine::apply`] has returned. Dropping the future does not cancel the entry.
     pub async fn propose(&self, shard: ShardId, term: u64, data: Bytes, priority: Priority) -> Result<u64> {

@@ -185,7 +185,8 @@ impl Driver {
     fn submit_proposal(&mut self, proposal: Proposal) {
         let (consensus, shard) = (&self.node.consensus, self.household.shard);
         let reply = match proposal {
-            Proposal::ReadBarrier => consensus.start_read_barrier(shard, self.term),
+            Proposal::ReadBarrier { is_deferrable: false } => consensus.start_read_barrier(shard, self.term),
+            Proposal::ReadBarrier { is_deferrable: true } => consensus.start_deferrable_barrier(shard, self.term),
             Proposal::Entry { data, priority } => consensus.start_proposal(shard, self.term, data, priority),
         };
         self.round = Some((reply, Instant::now()));

@@ -297,7 +297,7 @@ impl HostDriver {
             }
             if let Some(proposal) = step.proposal {
                 let request = match proposal {
-                    Proposal::ReadBarrier => RaftRequest::ReadBarrier { shard, term },
+                    Proposal::ReadBarrier { .. } => RaftRequest::ReadBarrier { shard, term },
                     Proposal::Entry { data, .. } if data.len() > io.settings.max_entry_bytes => {
                         bail!("household {} proposed {} bytes, above max_entry_bytes", self.household, data.len())
                     }

@@ -82,7 +82,7 @@ pub struct PermitRequest {
 #[derive(Debug)]
 pub enum Proposal {
     Entry { data: Bytes, priority: Priority },
-    ReadBarrier,
+    ReadBarrier { is_deferrable: bool },
 }
 
 #[derive(Debug, thiserror::Error)]

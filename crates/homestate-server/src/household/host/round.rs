@@ -43,7 +43,7 @@ impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> 
         step.has_more |= round.is_none();
         let (proposal, charge) = match round {
             None => return self.queue_replies(io, false),
-            Some(Round::Barrier) => (Proposal::ReadBarrier, None),
+            Some(Round::Barrier) => (Proposal::ReadBarrier { is_deferrable }, None),
             Some(Round::Append(append)) => {
                 io.observe_append(&append);
                 let household = self.household;
@@ -62,7 +62,7 @@ impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> 
         };
         // The next upload is read during a bulk round. Other input is read at the round's end at the latest.
         step.has_more |= charge.is_some();
-        let is_deferrable = matches!(proposal, Proposal::Entry { priority: Priority::Deferrable, .. });
+        let is_deferrable = is_deferrable && charge.is_none();
         (step.proposal, self.round) = (Some(proposal), RoundState::InFlight { is_deferrable, _charge: charge });
         Ok(())
     }

@@ -307,3 +307,23 @@ fn only_a_short_catch_up_shares_the_write_of_the_first_reply() {
         assert_eq!((connection.log_count > 0, connection.is_flushed()), (is_shared, true), "{write_count} writes");
     }
 }
+
+#[test]
+fn round_of_a_ping_is_deferrable_until_a_request_waits_behind_it() {
+    let mut driver = TestDriver::create_household();
+    driver.connect_device(1, 1);
+    driver.run_rounds(5);
+    let mut run_step = |message: Option<Message>, round_result| {
+        driver.host.sessions[0].connection.input.extend(message);
+        let step = driver.host.run_step(&driver.io, Input { round_result, ..Input::default() }).unwrap();
+        let barrier = step.proposal.map(|proposal| matches!(proposal, Proposal::ReadBarrier { is_deferrable: true }));
+        (barrier, step.expedites_proposal)
+    };
+    let request = Message::Request { id: 1, request: Request::Contract(contract::Request::GetOutbox) };
+    assert_eq!(run_step(None, Some(Ok(()))), (None, false));
+    assert_eq!(run_step(Some(Message::Ping { id: 1 }), None), (Some(true), false));
+    assert_eq!(run_step(None, None), (None, false));
+    assert_eq!(run_step(Some(request), None), (None, true));
+    assert_eq!(run_step(None, None), (None, false));
+    assert_eq!(run_step(None, Some(Ok(()))), (Some(false), false));
+}

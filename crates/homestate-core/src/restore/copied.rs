@@ -50,7 +50,7 @@ fn list_copies(view: &mut dyn ItemView, original: Version) -> Result<Vec<Version
 /// Returns the copies of the writes that `batch` has or supersedes, and that `view` has not seen. Each has its key.
 pub fn find_copies(view: &mut dyn ItemView, batch: &Batch) -> Result<BTreeSet<(String, Version)>> {
     let (mut copied, mut has_copies) = (BTreeSet::new(), BTreeMap::new());
-    if view.list_items(COPIED_PREFIX, None, 1)?.is_empty() {
+    if !view.may_have_items(COPIED_PREFIX)? || view.list_items(COPIED_PREFIX, None, 1)?.is_empty() {
         return Ok(copied);
     }
     for header in batch.iter_entries().map(|entry| entry.header) {

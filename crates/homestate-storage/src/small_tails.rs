@@ -6,6 +6,7 @@
 
 use crate::{
     Result,
+    erasure::may_raise_horizon,
     format::frame::Frame,
     household::HouseholdState,
     storage::{Node, ShardState},
@@ -32,7 +33,9 @@ impl Node {
     /// Returns whether the unwritten frames of `state` are retained.
     fn retain_tail(&self, state: &mut HouseholdState) -> bool {
         let byte_count: usize = state.iter_unwritten().map(Frame::get_memory_bytes).sum();
-        let is_retained = byte_count <= self.options.get_small_tail_bytes() && !self.is_retention_full();
+        let is_retained = byte_count <= self.options.get_small_tail_bytes() && !self.is_retention_full()
+            // An erasure starts when its record is written.
+            && !state.iter_unwritten().any(may_raise_horizon);
         if is_retained {
             self.signals.retain_buffer(byte_count - std::mem::replace(&mut state.retained_bytes, byte_count));
         }

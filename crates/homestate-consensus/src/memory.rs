@@ -140,6 +140,7 @@ impl StateMachine for MemoryStateMachine {
         let mut contents = self.0.lock();
         let payloads = &mut contents.shards.entry(shard).or_default().payloads;
         for entry in entries {
+            assert!(entry.index > 0, "an entry of shard {shard} has index 0");
             if entry.index != payloads.len() as u64 + 1 {
                 return Err(format!("entry {} of shard {shard} follows {}", entry.index, payloads.len()).into());
             }

@@ -129,8 +129,12 @@ async fn entry_that_the_leader_cannot_apply_is_not_confirmed_and_the_replica_is_
     let state_machine = cluster.get_state_machine(leader.node);
     let entry = CommittedEntry { index: state_machine.get_applied_index(0) + 1, data: Bytes::from("foreign") };
     state_machine.apply(0, &[entry]).unwrap();
-    let result = cluster.get_handle(leader.node).propose(0, leader.term, Bytes::from("x"), Priority::Deferrable).await;
-    assert!(matches!(result, Err(Error::OutcomeUnknown { .. } | Error::NotLeader { .. })), "{result:?}");
+    // A batch of this size is applied in a task.
+    let propose = |_| cluster.get_handle(leader.node).start_proposal(0, leader.term, "x".into(), Priority::Deferrable);
+    for reply in Vec::from_iter((0..500).map(propose)) {
+        let result = reply.await;
+        assert!(matches!(result, Err(Error::OutcomeUnknown { .. } | Error::NotLeader { .. })), "{result:?}");
+    }
     cluster.append_to_all_shards(10).await;
     cluster.wait_until_converged().await;
     assert!(!cluster.get_state_machine(leader.node).get_payloads(0).contains(&Bytes::from("foreign")));

@@ -18,6 +18,7 @@ use tokio::{
 
 use super::{
     Config,
+    apply::Applier,
     batching::{BatchCycle, Urgency, Wait},
     shared::Shared,
     transport::Transport,
@@ -54,6 +55,7 @@ struct EventLoop {
     state_machine: Arc<dyn StateMachine>,
     executor: Executor,
     transport: Transport,
+    applier: Applier,
     cycle: BatchCycle,
     /// The proposals and barriers that wait for the next cycle.
     collected: Vec<(Request, oneshot::Sender<Result<Reply>>)>,
@@ -111,6 +113,7 @@ pub(super) fn start(
     let (sender, events) = mpsc::unbounded_channel();
     let event_loop = EventLoop {
         workers: Workers::start(wal, &state_machine, &shared, &sender)?,
+        applier: Applier::new(state_machine.clone(), config.executor.clone(), sender.clone()),
         node,
         shared: shared.clone(),
         state_machine,
@@ -223,15 +226,19 @@ impl EventLoop {
         self.node.submit_request(self.next_request_id, request);
     }
 
-    /// The reply must not claim an entry that one of `failed_shards` has not applied.
-    fn send_reply(&mut self, request_id: RequestId, result: Result<Reply>, failed_shards: &[ShardId]) {
-        let Some((shard, sender)) = self.replies.remove(&request_id) else { return };
-        let failed_shard = match (&result, shard) {
-            (Ok(_), Some(shard)) => failed_shards.contains(&shard).then_some(shard),
-            (Ok(Reply::Done), None) => failed_shards.first().copied(),
-            _ => None,
-        };
-        let _ = sender.send(failed_shard.map_or(result, |shard| Err(Error::OutcomeUnknown { shard })));
+    fn send_reply(&mut self, request_id: RequestId, mut result: Result<Reply>) {
+        match self.replies.remove(&request_id) {
+            Some((Some(shard), sender)) => self.applier.queue_reply(shard, sender, result),
+            Some((None, sender)) => {
+                let failed_shards = self.applier.run_all_steps();
+                // The reply must not claim an entry that was not applied.
+                if let (Ok(Reply::Done), Some(&shard)) = (&result, failed_shards.first()) {
+                    result = Err(Error::OutcomeUnknown { shard });
+                }
+                let _ = sender.send(result);
+            }
+            None => {}
+        }
     }
 
     fn handle_event(&mut self, event: Event, now: Instant) {
@@ -270,7 +277,6 @@ impl EventLoop {
         self.node.set_time(time);
         used_time_ms.into_iter().for_each(|time_ms| self.node.report_used_time(time_ms));
         let is_deferrable = std::mem::take(&mut self.are_entries_deferrable);
-        let mut failed_shards = Vec::new();
         for output in self.node.flush() {
             match output {
                 _ if self.is_superseded => return,
@@ -287,20 +293,21 @@ impl EventLoop {
                     self.cycle.record_write();
                     let _ = self.workers.writes.send(operations);
                 }
-                Output::Apply { shard, .. } if failed_shards.contains(&shard) => {}
                 Output::Apply { shard, entries } => {
                     self.cycle.count_entries(entries.len());
-                    if let Err(error) = self.state_machine.apply(shard, &entries) {
-                        tracing::error!(shard, %error, "cannot apply committed entries");
-                        failed_shards.push(shard);
-                    }
+                    self.applier.queue_entries(shard, entries);
                 }
-                Output::Task(task) => self.workers.submit_task(task),
-                Output::Reply { request_id, result } => self.send_reply(request_id, result, &failed_shards),
+                Output::Task(task) => {
+                    self.applier.run_all_steps();
+                    self.workers.submit_task(task);
+                }
+                Output::Reply { request_id, result } => self.send_reply(request_id, result),
                 Output::LeaderChanged { shard, leader } => {
-                    self.shared.set_leader(shard, leader.filter(|_| !failed_shards.contains(&shard)));
+                    let has_failed = self.applier.run_all_steps().contains(&shard);
+                    self.shared.set_leader(shard, leader.filter(|_| !has_failed));
                 }
                 Output::MapChanged(map) => {
+                    self.applier.run_all_steps();
                     self.shared.filter.lock().set_map(&map);
                     self.transport.update_addresses(&map);
                     self.shared.set_map(map);
@@ -308,6 +315,8 @@ impl EventLoop {
                 Output::ClockChanged(clock) => self.shared.set_cluster_clock(clock),
             }
         }
+        self.applier.start_steps();
+        let failed_shards = self.applier.take_failed_shards();
         if !failed_shards.is_empty() {
             failed_shards.into_iter().for_each(|shard| self.node.report_apply_failure(shard));
             self.handle_outputs();

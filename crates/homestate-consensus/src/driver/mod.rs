@@ -6,6 +6,7 @@
 //! | `raft-wal` | Group commit |
 //! | `raft-checkpoint`, and a `raft-snapshot` for each shard in transfer | Blocking calls to the state machine |
 
+mod apply;
 mod batching;
 mod config;
 mod connection;

@@ -93,3 +93,18 @@ So a flush for each gate request would halve the commits per CPU second and gain
 
 Not built: a Raft event loop per core, households that move to an executor per core only under load, indexing on one replica,
 followers that store entries undecoded, a longer cycle for ungated writes, and an arena for each round.
+
+## A second measurement
+
+The method is the same, with 768 clients of 20 items.
+
+| Three nodes of eight cores, in the order 1, 2, 2, 1 | Commits a second | Per CPU second |
+|---|---|---|
+| 1. With the parallel apply | 106,488 and 109,260 | 5,799 and 5,723 |
+| 2. With the apply in the event loop ("Apply committed entries in the event loop again"), and a few timestamps per entry | 96,486 and 80,738 | 6,247 and 5,495 |
+
+**The parallel apply stays.** It gains 10 to 35% in saturation, and no batch of a lighter load reaches it.
+
+**The VM's cores are hardware threads,** although `lscpu` shows one thread per core. A loop of independent additions takes 243 ms alone. With one copy on each of 8, 16 and 32 cores,
+the slowest took 412, 461 and 485 ms. The host moves the cores: in two later runs of eight, the slowest took 357 and 251 ms. So that explains a varying part of the loss on
+eight cores, and not all of it. One core against eight gave 10,915 and 31,490 commits a second, or 2.9 times, but the host took 16 s from the cores during the second.

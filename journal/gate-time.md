@@ -74,7 +74,7 @@ wakeups 13%, item lookups 11%, the allocator about 10%, checkpoints 4%, and the 
 - **A shorter cycle gains no latency.** What it saves in the wait for the cycle appears in the devices' two handoffs to the blocking pool, which grew from 1.4 to 2.2 ms at 2.6 ms.
   Their cause is not known. The 64 devices share one pool and its mutex, which no real device does. That is the next thing to test.
 - **No part of the 155 µs exceeds an eighth.** By the profile, followers that store entries undecoded would save 2%, indexing on one replica 2%, a decoded ledger between rounds 1%, and no allocation
-  at all 9%. The households are in 48 shards, so one Raft entry cannot serve many. None of these was built. The target needs a second implementation of the common
+  at all 9%. The households are in 24 shards, so one Raft entry cannot serve many. None of these was built. The target needs a second implementation of the common
   commit, from the request's bytes to the entry's, beside the general gate.
 
 ## Wrong guesses

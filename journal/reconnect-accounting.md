@@ -11,35 +11,38 @@ is one run on an idle 32-core AMD EPYC VM with three servers, on loopback and ex
 The later repeats of these runs lost 180 to 1,000 s to the host, and gave 8 to 20 ms for a heavy reconnect on 0.3.0.
 
 "New" is de707a1c before its last rebase. **It has the regression of the next section**, so its heavy column shows that.
+"Fixed" is 6369524f, on another VM that lost 126 s to its host: by the handshake's row, that column is about 1.45 times too high.
+Two further runs there, which lost 8 and 12 s, took **6.80 and 7.39 ms**. So a heavy reconnect is not cheaper than in 0.4.0, and is probably dearer.
+Corrected by that factor, the rows of the authority, sessions, allocator, storage and generic code are still about 500 µs above 0.3.0. No commit was bisected.
 
-| µs per reconnect, three nodes | Where | Heavy, 0.3.0 | Heavy, new | Small, new |
-|---|---|---|---|---|
-| **Kernel** | | | | |
-| TCP send, with the receiver's half of loopback | Leader, mostly | 693 | 916 | 367 |
-| TCP receive, accept and close | All | 164 | 183 | 94 |
-| WAL writes | All | 398 | 443 | 244 |
-| Household files: writes and syncs | All | 250 | 313 | 125 |
-| Household files: reads, indexing and scrub | Leader, mostly | 75 | 362 | 38 |
-| Page faults and mappings | All | 213 | 334 | 59 |
-| `epoll`, futexes and timers | All | 192 | 281 | 163 |
-| Other, such as interrupts | All | 165 | 355 | 123 |
-| **User space** | | | | |
-| Handshake | Leader | 327 | 341 | 319 |
-| Encryption | Leader, mostly | 275 | 260 | 34 |
-| zstd: validation, and packed keys | Leader | 208 | 1,718 | 211 |
-| Copies | All | 249 | 348 | 85 |
-| Checksums | All | 89 | 103 | 10 |
-| Key columns: validation, the gate's scan and summaries | All | 197 | 401 | 86 |
-| Authority and gate | Leader | 152 | 309 | 133 |
-| Storage | All | 116 | 489 | 112 |
-| Raft | All | 197 | 251 | 137 |
-| Sessions, frames and serialization | All | 175 | 281 | 191 |
-| Executor and Tokio | All | 346 | 410 | 242 |
-| Allocator | All | 139 | 292 | 175 |
-| Collections and other generic code | All | 441 | 1,920 | 397 |
-| **Sampled** | | 5,055 | 10,309 | 3,345 |
-| **Counted by the kernel** | | 5,484 | 10,850 | 3,633 |
-| **Limit** | | 1,300 to 1,600 | | [400](time-table.md) |
+| µs per reconnect, three nodes | Where | Heavy, 0.3.0 | Heavy, new | Heavy, fixed | Small, new |
+|---|---|---|---|---|---|
+| **Kernel** | | | | | |
+| TCP send, with the receiver's half of loopback | Leader, mostly | 693 | 916 | 1,233 | 367 |
+| TCP receive, accept and close | All | 164 | 183 | 308 | 94 |
+| WAL writes | All | 398 | 443 | 704 | 244 |
+| Household files: writes and syncs | All | 250 | 313 | 414 | 125 |
+| Household files: reads, indexing and scrub | Leader, mostly | 75 | 362 | 101 | 38 |
+| Page faults and mappings | All | 213 | 334 | 333 | 59 |
+| `epoll`, futexes and timers | All | 192 | 281 | 437 | 163 |
+| Other, such as interrupts | All | 165 | 355 | 263 | 123 |
+| **User space** | | | | | |
+| Handshake | Leader | 327 | 341 | 485 | 319 |
+| Encryption | Leader, mostly | 275 | 260 | 361 | 34 |
+| zstd: validation, and packed keys | Leader | 208 | 1,718 | 322 | 211 |
+| Copies | All | 249 | 348 | 412 | 85 |
+| Checksums | All | 89 | 103 | 124 | 10 |
+| Key columns: validation, the gate's scan and summaries | All | 197 | 401 | 352 | 86 |
+| Authority and gate | Leader | 152 | 309 | 361 | 133 |
+| Storage | All | 116 | 489 | 246 | 112 |
+| Raft | All | 197 | 251 | 407 | 137 |
+| Sessions, frames and serialization | All | 175 | 281 | 469 | 191 |
+| Executor and Tokio | All | 346 | 410 | 678 | 242 |
+| Allocator | All | 139 | 292 | 322 | 175 |
+| Collections and other generic code | All | 441 | 1,920 | 793 | 397 |
+| **Sampled** | | 5,055 | 10,309 | 9,129 | 3,345 |
+| **Counted by the kernel** | | 5,484 | 10,850 | 9,478 | 3,633 |
+| **Limit** | | 1,300 to 1,600 | | | [400](time-table.md) |
 
 The heavy limit is a prototype of the I/O alone, with one thread, one write of each byte, and resumed handshakes.
 Every node leads and follows, so "Where" is from the code. The threads of the WAL and of household files run alike on all three, and took

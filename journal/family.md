@@ -129,3 +129,5 @@ Only the end-to-end tests run the server's wake-up queue. The simulator runs the
 | 2340000843 | Damage and a cloud restore destroyed both copies of a success write, and the repair's report named its key | The simulator exempts only the keys that a report names |
 | 2340000672 | The `--links` scenario sent 40,313 bytes against a bound of 40,016 | The limit of 1 KiB of reads in a trail |
 | 2340001384 | After an override a dependency's writes were applied again, and then the originals returned. The merged record names one set, so the other made the dependent `stale_read` | The writes that any live version of the record names are ignored. Once a later outcome replaces those versions, the needless refusal is possible again |
+| 2340003493 | The submitter crashed in an effect that it knew only from the reply, and wrote the record without the `writes_on_success`. A restore lost them, and another device's report of success came before the submitter's | The submitter applies them if they have no receipt. Only the simulator covers it |
+| 2340002792 | A forgotten schedule was approved and committed after the simulator had passed the expiry of orphaned effects, so it ended without an outcome | Open. Probably the simulator must pass that expiry again |

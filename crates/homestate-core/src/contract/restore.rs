@@ -6,11 +6,11 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     ACTION_PREFIX, ActionId, ActionRecord, Cause, Commit, Consistency, Executor, Outcome, Predecessors, Process,
-    Reason, Submission, get_record,
+    Reason, Submission, WriteId, get_record,
     hold::index_orphaned_holds,
     outbox,
     outcome::{apply_while_room, credit_actions, note_recorded_spend, record_outcome},
-    success_writes::{has_success_writes, store_success_writes},
+    success_writes::{apply_success_writes, has_success_writes, store_success_writes},
     sync_wait::{Subject, refuse_waiting_action, update_sync_waits},
     write_record,
 };
@@ -203,6 +203,15 @@ pub fn restore_decision(
     {
         has_written = true;
         store_success_writes(transaction, id, submission)?;
+    } else if commit.outcome == Some(Outcome::Succeeded)
+        && commit.executor != Executor::Cloud
+        && !submission.extension.writes_on_success.is_empty()
+        && !has_success_writes(transaction, id)?
+        && WriteId::for_success(&id.request_id).find_versions(transaction, id.device)?.is_none()
+    {
+        // The authority has received that report without the writes.
+        has_written = true;
+        apply_success_writes(transaction, id, record, Some(submission))?;
     }
     if has_lost_writes(transaction, commit)? {
         let reported = ReportedWrites { id: id.clone(), cursor: submission.cursor, writes: submission.writes.clone() };

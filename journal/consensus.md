@@ -120,3 +120,12 @@ Considered and not built:
 
 - Syncing on the Raft thread saves two wakeups per node and commit, but one stalled sync would stop heartbeats and cause elections.
 - Sending to the third replica in batches saves up to a third of the syncs, but a commit would wait for one particular follower instead of the faster of two.
+
+## Steps of cluster time
+
+| The median | Cluster time |
+|---|---|
+| Steps ahead by up to 10 minutes | Follows at once. A step of over 1 s goes only as far as the clocks of half of all members |
+| Is further ahead after all nodes were stopped | Steps by up to `max_downtime_ms`, an hour, to the earliest clock heard, once a majority has started. The rest needs that clock's correction, or `cluster confirm-clock` |
+| Steps back by up to a day | Runs at 90% until the median has caught up |
+| Steps further | Continues with the monotonic clock, and sets `homestate_clock_error_seconds`, until the median returns or `cluster confirm-clock` accepts a step ahead |

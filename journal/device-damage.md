@@ -84,3 +84,8 @@ Damage combined with a cloud restore stays off in the simulator. With it on, 136
 listed ones were that gap, writes and decisions whose last copy was lost, and rewritten versions that the checker does not
 expect. The last two kinds were not traced one by one. Such a repair now reports its losses as incomplete, and the limit is in
 `docs/guarantees.md`. Withholding that store's report, so that the operator has to override, was not built.
+
+## The files of a commit
+
+A commit syncs the WAL, and two records of its last frame, in `store.lock` and `store.commit`. `store.pages` has a hash of each
+page, which reveals a write that the disk has lost.

@@ -17,3 +17,18 @@ median over its peers, so one slow zone raises only its own nodes' figures, and 
 A node that relayed to a paused leader kept its hint for good unless it shared a shard with it. Monitoring every hinted
 leader would make each node behind a load balancer the peer of all. Expiring hints would restart relayed sessions. The
 flood of `LeaderReplaced` costs one message per pair of peers and failure; with 60 nodes no hint is stale after 0.8 s.
+
+## Thresholds
+
+| Failure | Response |
+|---|---|
+| A slow disk: 8 syncs in a row over 15 ms, or one over 500 ms | The node hands over its leaderships, if it is 4 times worse than a peer. |
+| A median round trip above 50 ms for 1.4 s | The same. One to another [region](../docs/regions.md) counts 116 ms less. |
+| 7 packet losses to most peers in 10 s, an unreachable device port, or a [full disk](../docs/operations.md#quotas-and-full-disks) | The same. A full node accepts no entries. |
+| The link to one voter is cut for 1 s | Leadership moves to a voter that reaches both. |
+
+## Heartbeats and the return of leadership
+
+Each node sends one heartbeat per peer every 100 ms. Idle groups write nothing.
+
+Leadership returns to the preferred node once that is healthy and has caught up, one shard per second, because each return restarts the shard's sessions. None returns while a round trip exceeds 350 ms, and the timeouts of elections and replication grow with it.

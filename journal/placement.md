@@ -108,3 +108,10 @@ takes [14 s](dense-nodes.md). The first is kept, and `add-shards` now defaults t
 | Status | 429. 503 means that a request may have taken effect. A 429 for a request that a leader change had interrupted becomes 503 |
 | What counts? | Sessions and requests. Uploads and downloads already take permits, and a storm consists of them |
 | The default | 5,000 a second. The busiest household of the fixed workloads sends about 22 |
+
+## Thresholds
+
+In each [placement](../docs/regions.md), a node's replicas and leaders are within 10% of its share by weight, and it shares shards with about 16 others, apart from moved shards.
+
+Every 5 minutes a healthy cluster [swaps](../crates/homestate-consensus/src/placement/balance.rs) the replicas or leaders of up to 16 pairs of shards, to relieve a node that is 20% above its share of bytes or load.
+Usage under 1.2 GiB or 240 requests a second is ignored, and a moved shard stays for an hour. A node sends and receives at most 4 snapshots at once.

@@ -43,3 +43,10 @@ empty a connected holder's share for about one round trip.
 
 **Wrong guess:** asking each holder for the whole shortfall would be the main gain at p90. With the submitter's own
 release in place it shows only in the tail.
+
+## The rules
+
+| Event | Effect |
+|---|---|
+| A gated spend exceeds the free pool | The submitter sends its own release with the action, and every connected device is asked for the rest. The action is refused once they cannot cover it, or after 5 s. A new leader first gives devices 2 s to reconnect. The amount of a held spend is granted to no device |
+| A device does not answer a recall | After four of its round trips, and at least 250 ms, it counts as disconnected until it answers. Transfers and late answers extend that time |

@@ -114,3 +114,22 @@ The guarantees listed a fourth limit: a put that a lost log never received may b
 A report that brings a purge raises the horizon, and only a put that is not known to have been read after that purge is
 flagged. For an unknown key it takes a lost log that both wrote and purged a tombstone, which is 90 days or a million deletes.
 Avoiding the flag would need the purged keys, which no replica has.
+
+## Flags after a report
+
+A reported policy or removal flags the writes of the hold that it forbids, and the values that they replaced return
+beside them. A reported removal also reverts the outcome reports that its device made afterwards. A write or report that a
+store has downloaded from the lost log stays as that log accepted it, also after further restores. If a peer delivers such a
+write first, a later policy or removal flags it until that store has reported. If the lost log had relaxed a policy, its report
+during the hold removes the flags that only the replaced policy has caused, unless a repaired store has reported.
+
+If the cloud service repeats a lost put with its `request_id` after an override, the put
+takes a new version, and one of the two is dropped when a store reports the first. An overwrite of the dropped version that
+arrives later is flagged as a conflict with the other.
+
+A report also brings back the lost log's [purge horizon](../docs/guarantees.md#what-is-not-promised). A put that the lost log never
+received counts as read below it, and is flagged with a delete in two cases:
+
+- The restored log has a purged tombstone of the same item.
+- A purged delete was lost, so its key is unknown. An edit of a value that was still live is exempt, unless the restored
+  log has compacted that value. This needs a lost log that is longer than a tombstone's retention.

@@ -353,3 +353,30 @@ The others are [those of copied, restored and repaired stores](copied-store-seed
 
 Ten of 70,000 seeds from 2200000000 failed, with a release build. [Copied stores](copied-store-seeds.md) and [late commits](late-commits.md) have
 their causes. No run of this size has followed the fixes, or leaves, scopes and approvals.
+
+## Faults and checks of a seed
+
+The seed chooses 3 to 7 servers, 3 or 5 replicas and 2 to 4 devices, and shrinks sizes, limits and retention times. For about 8 simulated seconds the
+devices read, write and submit actions, under these faults:
+
+| Area | Events |
+|---|---|
+| Network | Loss, delay, reordering, duplicates, one-way and full partitions, resets, half-open sessions |
+| Servers | Kills, pauses, power loss, overload, added and drained nodes, added shards |
+| Disks | Torn and reordered writes, failed syncs, slow and full disks, one server's rollback or erasure |
+| Devices | Offline periods, peer sync, reboots, crashes during an effect, wrong clocks |
+| Outbox | Dispatchers that crash or overlap, lost webhooks and responses |
+
+Then the faults end. A seed fails if:
+
+- the checker has a finding, Raft violates a safety property, code panics, or a session ends with an unexplained error;
+- a server's items differ from those of a log that is never compacted;
+- a rule of [restores](../docs/restore.md), [repairs](../docs/integrity.md), expiry, outcomes or the budget's ledger is broken;
+- within 120 simulated seconds the devices do not sync, get every decision and end every effect, or within 150 more the cluster is not healthy.
+
+Two further scenarios run:
+
+| Scenario | Events | Fails if |
+|---|---|---|
+| The [archive's procedures](../docs/backup.md), every seed | Interleaved and interrupted commands on up to six clusters, with locations that fail, are copied or are emptied | Two clusters can confirm, a confirmed write is lost, or a webhook repeats |
+| Slow links, every 16th seed or with `--links` | 32 to 256 kbit/s, sessions of 3 or 6 s, unresponsive and retired addresses | A device exceeds a [bound](../crates/homestate-sim/src/simulate/links/bounds.rs) on time, bytes or connections. About one seed in 6,000 [exceeds that on bytes](congestion.md#the-simulator) |

@@ -225,3 +225,10 @@ counting loop still in place:
 - **Backups are logical, by log position.** Replicas compact independently, so a backup of files would start over at
   each change of leader and upload every compaction again. A restore goes through the Raft log and publishes a
   household in the same entry as its hold; a separate request for the hold would leave a window with an open gate.
+
+## Thresholds
+
+User keys are indexed only when a read or a compaction needs them, or at 131,072 writes or 64 MiB. A segment is rewritten when over half of it is
+superseded, or the files exceed 1.1 times the uncompressed live data.
+
+On the leader, a household that is being read caches its recent records and up to 4 MiB of blocks, for 5 to 10 minutes.

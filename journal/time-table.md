@@ -23,6 +23,7 @@ AMD EPYC VMs with 4 GiB for each core, whose speeds differ by up to a factor of 
 
 `storm-million.toml` at a0a3a3f6, which has 0.4.0's data path, once: 1,050,000 devices, 108 two-core machines for the servers
 and 56 for the devices. **The answer was no.** The runner lagged by 42 ms at p99, and restarted 34 servers up to 40 s into the run.
+It also began to record 40% of the servers only at about 50 s, so this table understates their CPU time and early packets by up to a third.
 
 | Time from the first link's return | s |
 |---|---|
@@ -68,7 +69,8 @@ The surviving machines saturated at about 115 s, mostly with packets. When the r
 and regained them only 130 s later, after the devices had stopped. The devices made 13.7 million connections.
 
 The run counted 90,785 violations, nearly all without a recorded kind. Of the 50 recorded findings, 49 were undecided actions
-and stale devices, and one was a decision that no device had yet downloaded. The report now counts every kind.
+and stale devices, and one was a decision that no device had yet downloaded. The rest is unexplained. The suspect is the
+history checker on the production households whose final sync timed out. The report now counts every kind, and the later runs had none.
 
 ## Two attempts before it
 
@@ -108,3 +110,97 @@ as unreachable, as it did in the logs of the run.
 - Wrong guess: the longer timeout alone. The check for a cut link then took the other voters' silence about a paused node for a
   sign that they still reached it, and moved the leader. An existing test found that.
 - Not kept: `TCP_QUICKACK` off on the listener saved 1 of the 13 segments of a connection with three exchanges.
+
+## The second dial
+
+With those timeouts and three cores for each server machine (e53165b6, before a rebase), the cluster survived the region's loss and return, and no
+promise was violated. But reconnect excess was 15 s at p99, and the time in failed attempts had a second peak at 8 to 12 s, with 3.5% of the reconnects.
+
+A device's six addresses were random nodes, and its rule "dial the leader's neighbour in the list next" applied only if the leader was among
+them. So a third dialed the lost region twice, and waited four times as long for the third dial. Those that got through were relayed. No cluster of up
+to six nodes shows this. The list now starts with the shard's replicas, in the order in which they campaign, and a device dials the one after its leader.
+
+| From 75 to 80 s | Before | After |
+|---|---|---|
+| Sessions that the servers relayed, a second | 3,705 | 498 |
+| The servers' packets for each reconnect | 95 | 73 |
+| Reconnect excess p99 | 18.5 s | 2.3 s |
+
+The second run's machines also had less steal time, and its runner more cores, so the last row is not this change's gain alone.
+
+That run also counted 17,706 stale light devices. In the background, a device on a connection that died silently notices at its keepalive, after 25
+minutes. The drain now makes the devices of an unsettled household send a ping.
+
+## The second table
+
+Once, with a new seed, on d280ea9c with the address change. That precedes TCP Fast Open, and has a later-reported regression in the CPU time of stale
+refusals. 108 machines for the servers and 56 for the devices, with three cores each. The runner lagged by 13 ms at p99, above its limit of 10, and setup ended 24 s
+late, though before the start. So the report says FAIL, and the latencies formally meet no criterion.
+
+| Target | Result | |
+|---|---|---|
+| A million devices return within two minutes | The links returned in 120 s, and the last reconnect ended at 123 s | met |
+| No violation | None in 82 million writes, 2.8 million decisions and every replica | met |
+| Held decisions within 3 s at p99 | 1.5 s; 1.8 s for production devices | met |
+| No online gate wait over 2 s | 93 of 46,832 were longer, up to 11.3 s. Before the loss the longest was 224 ms | missed |
+| Online gate p99 of 50 ms | 118 ms before the loss, with 30 to 55 ms to the nearest other region, and 1.1 s after it | missed |
+
+| Time from the first link's return | s |
+|---|---|
+| Until the last reconnect had ended | 123 |
+| Limit: the last link's return, four round trips and its bytes | 123 |
+| Limit: a handshake (0.3 ms), and copies, validation and writes of 14 KB for each device, on 324 cores | 1.17 |
+| The servers' measured CPU time on 324 cores | 20.9 |
+
+| Phase | 50% of devices, s | 90% | Last | 50% of machines, s | 90% | One reconnect: p50, ms | p99 | Mean of the slowest 1% |
+|---|---|---|---|---|---|---|---|---|
+| The link returns | 60.1 | 106 | 120 | 120 | 120 | | | |
+| Failed attempts and backoff | 60.4 | 106 | 122 | 121 | 122 | 0 | 2,042 | 2,563 |
+| TCP | 60.5 | 106 | 122 | 121 | 122 | 53 | 147 | 68 |
+| Admission and TLS | 60.6 | 106 | 122 | 121 | 122 | 56 | 369 | 623 |
+| Hello | 60.7 | 106 | 122 | 122 | 122 | 66 | 386 | 345 |
+| Upload | 60.8 | 106 | 122 | 122 | 122 | 35 | 678 | 620 |
+| Decisions | 60.9 | 106 | 122 | 122 | 122 | 0 | 321 | 171 |
+| Download | 60.9 | 106 | 123 | 122 | 122 | 0 | 214 | 514 |
+| All | | | | | | 332 | 2,647 | 4,905 |
+| The link's minimum | | | | | | 203 | 952 | 246 |
+
+| Until 90%, % of the cores | Computing | Kernel | Tunnel and interrupts | Disk wait | Stolen | Idle |
+|---|---|---|---|---|---|---|
+| Servers' machines, the lost ones included | 10.8 | 6.9 | 21.0 | 1.7 | 6.6 | 53.1 |
+| The busiest | 15.3 | 11.3 | 15.9 | 2.3 | 40.0 | 15.3 |
+| Devices' machines | 15.1 | 6.8 | 15.1 | 0 | 14.4 | 48.6 |
+
+A reconnect cost the servers 6.8 ms of CPU time, the online load included. It waited 28 ms for admission before TLS, 16 ms for that of bulk work, and
+141 ms for its 1.9 Raft rounds. So the machines mostly waited for arrivals, and a request for round trips between regions.
+
+| Links that returned from | Reconnect excess p50, p99, ms | Gate excess p50, p99, ms | The servers' packets for each reconnect |
+|---|---|---|---|
+| 40 to 45 s, no fault | 43, 309 | 49, 124 | 65 |
+| 60 to 65 s, the loss | 321, 9,915 | 148, 4,551 | 97 |
+| 75 to 80 s | 167, 2,318 | 95, 676 | 73 |
+| 90 to 95 s, the restart | 182, 2,273 | 98, 831 | |
+
+**Why the last were last: the fault, and one machine.** Of the slowest 1%, 75% had a failed attempt, most often the 2 s for which a device in the
+background waits for its silent leader. 48% of the slowest 0.1% were on one machine, which led 28 shards and was 90% busy, and they had fewer bytes than the mean.
+
+## What stands in the way
+
+| Obstacle | Measurement | Not tried |
+|---|---|---|
+| A region's loss triples the sessions for seconds | 27,900 sessions a second began from 60 to 65 s, 16,700 of them restarts, and 1,247 elections replaced 576 leaders. Online gate p99 was 2.8 s | A priority for sessions with a gate request over idle ones that only move |
+| Survivors are loaded unevenly, and do not shed load | They led up to 18 shards against a mean of 12. Reconnect excess p99 was 8.1 s on machines with over 25% steal time, and 2.4 s under 10% | Balancing leaders during an outage |
+| A region's return congests the network | About 3,000 elections in the following 25 s, of which 576 were needed. The log's catch-up has no rate limit, which is the suspect | A limit like that of snapshots |
+| The CPU time is 18 times its limit | The profile is flat: allocation and page faults have about a sixth, and cryptography less. Packets cost as much again outside the server | Larger servers, which batch. The descriptor limit prevented them |
+
+## Overload
+
+`storm-waves.toml` on the second table's build, twice on each of three eight-core machines. No run had a finding.
+
+| Offered, a second | 600 | 900 | 5,000 |
+|---|---|---|---|
+| Completed, a second | 439 to 553 | 350 to 474 | 316 to 384 |
+
+The last wave completed at 60% to 87% of the first one's rate, against a target of 90%, with an online gate p99 of 46 to 58 ms. But a reconnect cost 5.0 to 6.4 ms,
+against 3.8 in [earlier runs](handshake-backpressure.md), so the first wave already exceeded the capacity, and the waves overlapped. Some devices of the
+earlier waves waited for a minute, presumably because the handshake queue serves the newest first.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use homestate_consensus::{NodeId, Options, Priority, node::Packet, simulation::World};
 use rand::Rng;
 
-const NODE_COUNT: NodeId = 12;
+const MAX_NODE_ID: NodeId = 12;
 const SHARD_COUNT: u32 = 48;
 const STEP_MS: u64 = 10;
 
@@ -25,9 +25,9 @@ struct Outcome {
 
 impl QueuedWorld {
     fn start(seed: u64) -> Self {
-        let mut world = World::start(seed, NODE_COUNT, SHARD_COUNT, Options::default());
+        let mut world = World::start(seed, MAX_NODE_ID, SHARD_COUNT, Options::default());
         world.run_for(15_000);
-        let links = (1..=NODE_COUNT).flat_map(|from| (1..=NODE_COUNT).map(move |to| ((from, to), Vec::new())));
+        let links = (1..=MAX_NODE_ID).flat_map(|from| (1..=MAX_NODE_ID).map(move |to| ((from, to), Vec::new())));
         world.network.delayed.extend(links);
         Self { world, queues: BTreeMap::new() }
     }
@@ -46,10 +46,10 @@ impl QueuedWorld {
         for elapsed_ms in (0..duration_ms).step_by(STEP_MS as usize) {
             let world = &mut self.world;
             world.run_for(STEP_MS);
-            for from in 1..=NODE_COUNT {
+            for from in 1..=MAX_NODE_ID {
                 let (due_ms, queue) =
                     (world.now_ms + get_delay_ms(world, from, elapsed_ms), self.queues.entry(from).or_default());
-                for to in 1..=NODE_COUNT {
+                for to in 1..=MAX_NODE_ID {
                     let packets = std::mem::take(world.network.delayed.get_mut(&(from, to)).unwrap());
                     queue.extend(packets.into_iter().map(|packet| (due_ms, to, packet)));
                 }
@@ -91,7 +91,7 @@ fn node_whose_packets_stall_is_not_failed_over_each_time() {
 fn zone_that_returns_to_a_congested_network_stops_few_commits() {
     for (delay_ms, min_share) in [(500, 0.97), (4_000, 0.7)] {
         let mut queued = QueuedWorld::start(1);
-        let zone = (3..=NODE_COUNT).step_by(3);
+        let zone = (3..=MAX_NODE_ID).step_by(3);
         zone.clone().for_each(|node| queued.world.set_paused(node, true));
         queued.run_for(20_000, |_, _, _| 40);
         zone.for_each(|node| queued.world.set_paused(node, false));

@@ -168,7 +168,7 @@ impl LightHousehold {
             self.state.lock().logs[device.index].connections.push(ConnectionLog {
                 times_s: instants.map(|instant| timeline.convert_instant(instant.into_std())),
                 server_index: self.context.server_addresses.iter().position(|known| *known == address),
-                is_relayed: false,
+                relayed_s: None,
             });
         }
         Ok(Connection { framed: Framed::new(stream, MAX_MESSAGE_BYTES), address, round_trip })
@@ -368,8 +368,8 @@ impl<'a> SessionDriver<'a> {
             self.session.is_awaiting_reply(),
             now,
         );
-        if let Some(log) = state.logs[self.device.index].connections.last_mut() {
-            log.is_relayed |= self.leader_hint.is_some();
+        if let Some(log) = state.logs[self.device.index].connections.last_mut().filter(|_| self.leader_hint.is_some()) {
+            log.relayed_s.get_or_insert_with(|| household.get_timeline().get_time_s());
         }
         household.record_snapshot(state, self.device, self.phase);
         Ok(())

@@ -80,7 +80,7 @@ impl Reconnect<'_> {
             start_s: start_s as f32,
             ends_s,
             server_index: connection.and_then(|connection| connection.server_index),
-            is_relayed: connection.is_some_and(|connection| connection.is_relayed),
+            is_relayed: connection.and_then(|connection| connection.relayed_s).is_some_and(|time_s| time_s <= end_s),
             ..ReconnectTrace::default()
         }
     }

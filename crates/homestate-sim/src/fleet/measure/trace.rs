@@ -12,7 +12,8 @@ pub struct ConnectionLog {
     /// When its dial began, and when TCP and TLS were established.
     pub times_s: [f64; 3],
     pub server_index: Option<usize>,
-    pub is_relayed: bool,
+    /// When a node first relayed one of its sessions.
+    pub relayed_s: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -12,7 +12,7 @@ Only the chosen options were built.
 | Objects | Packs of 1 MiB, made of documents with their own checksums. A document above 256 KiB is its own object | One checksum per pack: a flipped bit would lose 600 households. Larger packs: each deletion copies some |
 | No change | The manifest has a hash of all heads and the list of packs, and shares the index of the previous backup | Index pages by id range: 1% of the households touch every page |
 | Unused bytes | Copy one pack to one pack when over half is unused. The copy keeps its age, so a deleted value still leaves within 37 days | Uploading its households again: one small increment would cost a 50 MB upload. Merging packs: the oldest age would spread |
-| A deleted household | The next backup copies each pack with unused bytes whose id range covers it | Waiting for the packs to expire: its bytes would outlive the pruned backups by 30 days |
+| A deleted household, or an erasure | The next backup uploads an erasing household in full, and copies each pack with unused bytes whose id range covers it | Waiting for the packs to expire: its bytes would outlive the pruned backups by 30 days |
 | Restore | Batches of 4 MiB in id order, one ranged read per pack, and Raft entries of 256 KiB. A batch is loaded hidden and then published | One entry from `Begin` to `Publish`: the hold would need a second, in-memory log |
 | External ids | One request to each directory per 4,096 ids. Only an id that a directory lacks is registered again | The 15 requests per household that every restore made |
 

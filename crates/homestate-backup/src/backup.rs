@@ -1,6 +1,6 @@
 //! Backs up one shard from its leader's replica while it keeps serving.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashSet};
 
 use homestate_core::{Cursor, HouseholdId};
 use homestate_storage::{ArchiveSession, ArchivedSet, ShardChange, ShardPhase};
@@ -163,8 +163,8 @@ impl<T: LedShard> ShardBackup<'_, T> {
                 && backup.iter_blobs().all(|blob| are_intact[blob.pack])
         });
         let writer = PackWriter::new(repository, shard, self.sequence, previous.packs);
-        let mut uploader =
-            Uploader { repository, target, session: self.header.session, writer, read_times: HashMap::new() };
+        let (session, (read_times, erased_households)) = (self.header.session, Default::default());
+        let mut uploader = Uploader { repository, target, session, writer, read_times, erased_households };
         let mut households = uploader.upload_households(reusable).await?;
         if let Some(session) = new_session {
             // From this entry on, whatever needs the archive waits for the manifest. The second upload adds what was
@@ -179,7 +179,7 @@ impl<T: LedShard> ShardBackup<'_, T> {
             households.retain(|backup| !backup.is_placeholder());
             households = uploader.upload_households(households).await?;
         }
-        let Uploader { mut writer, read_times, .. } = uploader;
+        let Uploader { mut writer, read_times, erased_households, .. } = uploader;
         self.header.deleted_households = storage.list_deleted_households(shard);
         let mut deleted_suffixes = BTreeSet::from_iter(self.header.deleted_households.iter().map(|id| id.suffix));
         households.retain(|household| !deleted_suffixes.contains(&household.id.suffix));
@@ -189,6 +189,7 @@ impl<T: LedShard> ShardBackup<'_, T> {
             .iter()
             .filter(|id| !read_times.contains_key(id))
             .for_each(|id| _ = deleted_suffixes.remove(&id.suffix));
+        deleted_suffixes.extend(erased_households.iter().map(|id| id.suffix));
         writer.compact_packs(&mut households, &deleted_suffixes).await?;
 
         let name = locate_indexes(shard).build_name([self.sequence, rand::random()]);

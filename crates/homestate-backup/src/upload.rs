@@ -4,7 +4,7 @@ use std::{collections::HashMap, time::Instant};
 
 use bytes::Bytes;
 use futures::lock::Mutex;
-use homestate_core::{Cursor, HouseholdId, Position, view::ItemView};
+use homestate_core::{Cursor, HouseholdId, Position, erasure, view::ItemView};
 use homestate_storage::{ArchiveSession, HouseholdHandle, RestoreStep, Storage};
 
 use crate::{
@@ -30,6 +30,8 @@ pub(crate) struct Uploader<'a, T> {
     pub writer: PackWriter,
     /// The Unix time at which each household had its uploaded head.
     pub read_times: HashMap<HouseholdId, u64>,
+    /// Their earlier documents may have erased writes.
+    pub erased_households: Vec<HouseholdId>,
 }
 
 /// The result of one [`read_chunk`].
@@ -91,15 +93,26 @@ impl<T: LedShard> Uploader<'_, T> {
         previous: Option<HouseholdBackup>,
     ) -> Result<(HouseholdBackup, Instant)> {
         let (id, mut chunks, mut previous_head) = (household.get_id(), Vec::new(), None);
+        let mut may_extend = false;
         match previous {
             Some(previous) if previous.head == household.get_head() => return Ok((previous, Instant::now())),
-            Some(previous) if is_extensible(&previous, household.get_stored_bytes()) => {
+            Some(previous) => {
+                may_extend = is_extensible(&previous, household.get_stored_bytes());
                 (chunks, previous_head) = (previous.chunks, Some(previous.head));
             }
-            _ => {}
+            None => {}
         }
         let handle = household.clone();
-        let mut read = run_blocking(move || read_chunk(&handle, start_reader(&handle, previous_head)?)).await?;
+        let (has_erased, mut read) = run_blocking(move || {
+            let has_erased = has_erased_since(&handle, previous_head)?;
+            if has_erased {
+                handle.compact_erased_writes()?;
+            }
+            let reader = start_reader(&handle, previous_head.filter(|_| may_extend && !has_erased))?;
+            Ok((has_erased, read_chunk(&handle, reader)?))
+        })
+        .await?;
+        self.erased_households.extend(has_erased.then_some(id));
         if read.reader.start == 0 {
             chunks.clear();
         }
@@ -154,6 +167,13 @@ fn is_extensible(previous: &HouseholdBackup, stored_bytes: u64) -> bool {
     let chain_bytes: u64 = previous.chunks.iter().map(|chunk| chunk.records.byte_count).sum();
     previous.chunks.len() < MAX_INCREMENT_COUNT + chain_bytes as usize / CHUNK_BYTES
         && chain_bytes <= MAX_CHAIN_AMPLIFICATION * stored_bytes.max(READ_BYTES as u64)
+}
+
+/// Reports whether the log has an erasure that a backup through `previous_head` lacks.
+fn has_erased_since(household: &HouseholdHandle, previous_head: Option<Cursor>) -> Result<bool> {
+    let (mut log, head) = (household.lock_for_query()?, previous_head.unwrap_or_default());
+    let horizon = erasure::get_horizon(&mut log)?;
+    Ok(horizon > head.position || horizon > 0 && !log.contains_cursor(head)?)
 }
 
 /// Returns a reader after `previous_head`, or from the start. A held household is uploaded in full, with the superseded

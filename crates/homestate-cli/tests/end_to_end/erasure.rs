@@ -237,6 +237,60 @@ fn restore_and_export_apply_an_erasure() {
 }
 
 #[test]
+fn erased_bytes_leave_the_backups_with_the_last_one_that_precedes_the_erasure() {
+    let options = ClusterOptions { shard_count: Some(1), ..ClusterOptions::for_loopback(3, None).unwrap() };
+    let mut fixture = Fixture::start_with(options, |_| {});
+    // The unchanged household keeps the shared pack in use.
+    fixture.create_household();
+    fixture.household = fixture.create_household();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    import_items(&laptop, 10, &[]);
+    laptop.call(&["sync"]);
+    run_backup_command(&fixture, "backup");
+    let location = [fixture.get_path("archive")];
+    assert_found(&location, &MARKERS);
+
+    laptop.call(&["erase", PREFIX]);
+    fixture.run_admin_command(&["cluster", "backup", "--keep=1", "--location", location[0].to_str().unwrap()]);
+    assert_cleared(&location, &MARKERS);
+    erase_disks_and_restore(&mut fixture);
+    let page = build_client(&fixture, 0, &fixture.household).post("list", json!({ "prefix": "" }));
+    assert_eq!(page["items"].as_array().unwrap().len(), 10);
+}
+
+#[test]
+fn unsent_actions_keep_no_erased_key_and_return_none_to_the_log() {
+    let fixture = Fixture::start();
+    let [laptop, phone] = fixture.join_owners(["laptop", "phone"]);
+    laptop.call(&["scope", "create", "diary"]);
+    import_items(&laptop, 1, &[]);
+    sync_devices(&[&laptop, &phone]);
+    let [erased, absent, kept] =
+        [&format!("{PREFIX}0-marked-key"), "marked-absent", "marked/0"].map(|key| phone.read_token("get", key));
+    for action in [
+        json!({ "request_id": "offline", "kind": "any", "reads": [erased, kept] }),
+        json!({ "request_id": "effect", "kind": "any", "executor": "device", "reads": [erased] }),
+        json!({ "request_id": "scoped", "kind": "any", "executor": "device", "scope": "diary", "payload": "marked-value" }),
+        json!({ "request_id": "unaffected", "kind": "any", "executor": "device", "reads": [absent, kept] }),
+    ] {
+        phone.submit_action(&action, &["--offline"]).expect_json(3);
+    }
+    laptop.call(&["erase", "marked-"]);
+    laptop.call(&["scope", "delete", "diary", "--wait"]);
+
+    sync_devices(&[&phone, &laptop]);
+    let stores = vec![laptop.directory.clone(), phone.directory.clone()];
+    assert_cleared(&[list_node_directories(&fixture), stores].concat(), &MARKERS);
+    for request_id in ["offline", "effect"] {
+        let status = phone.run(&["action", "status", request_id]).expect_json(4);
+        assert_eq!((&status["reason"], &status["changed_keys"]), (&json!("stale_read"), &json!([])));
+    }
+    assert_eq!(phone.call(&["action", "audit", "offline"])["reads"][0]["key"], "marked/0");
+    phone.call(&["sync", "--exec=true"]);
+    assert_eq!(phone.call(&["action", "status", "unaffected"])["outcome"], "succeeded");
+}
+
+#[test]
 fn deleted_scope_leaves_the_files_and_a_device_keeps_its_unsent_writes() {
     let fixture = Fixture::start();
     let [laptop, phone, outsider] = join_family(&fixture);
@@ -306,6 +360,7 @@ fn removed_member_erases_what_it_received_and_keeps_its_unconfirmed_writes() {
         }
         member.run(&["get", "marked/1"]).expect_error("erased");
         member.run(&["put", "a", "b"]).expect_error("erased");
+        member.run(&["action", "audit", "any"]).expect_error("removed");
         assert_eq!(member.call(&["status"])["erased"], true);
         member.call(&["verify"]);
     }

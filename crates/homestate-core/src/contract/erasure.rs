@@ -1,6 +1,8 @@
 //! Removes an erased prefix from the actions: from refusals, held actions, pending effects and watches. A deleted scope's
 //! actions also lose their payloads and results. Their records stay, because they are the duplicate records.
 
+use std::collections::BTreeSet;
+
 use super::{
     ACTION_PREFIX, ActionId, ActionRecord, Cause, Decision, HoldIndex, Reason, get_policy, get_record,
     get_record_or_hold, hold::get_content, outbox, permit::skip_stopped_effect, resume::refuse_action, success_writes,
@@ -8,6 +10,8 @@ use super::{
 };
 use crate::{
     Error, Principal, Result,
+    delegation::Delegation,
+    erasure::Erasures,
     item::Item,
     limits,
     model::lost_report::LOST_REPORT_PREFIX,
@@ -17,6 +21,9 @@ use crate::{
     token::{ReadSet, is_under_prefix},
     view::ItemView,
 };
+
+/// The detail of a refusal whose changed keys an erasure has removed.
+pub const ERASED_READ_DETAIL: &str = "a key that the action read was erased";
 
 const PAGE_SIZE: usize = 256;
 /// Bounds the time for which one step holds the household.
@@ -47,7 +54,7 @@ impl ErasedRange<'_> {
     /// Returns why an action with `reads` that names an erased key cannot continue.
     pub(super) fn build_cause(&self, reads: &ReadSet) -> Cause {
         match self.has_read(reads) {
-            true => Cause::new(Reason::StaleRead, "a key that the action read was erased"),
+            true => Cause::new(Reason::StaleRead, ERASED_READ_DETAIL),
             false => Cause::new(Reason::Cancelled, "a key that the action writes was erased, or its scope was deleted"),
         }
     }
@@ -145,6 +152,25 @@ impl ErasedRange<'_> {
         }
         Ok(false)
     }
+}
+
+/// Removes from a new refusal the names of those `reads` that precede their erasure, which the log would otherwise regain.
+pub(super) fn clear_refusal(view: &mut dyn ItemView, reads: &ReadSet, record: &mut ActionRecord) -> Result<()> {
+    let position = reads.groups.iter().map(|(seen, _)| seen.cursor.position).min();
+    let (Decision::Refused(cause), Some(position)) = (&mut record.decision, position) else { return Ok(()) };
+    let (erasures, mut names) = (Erasures::load_after(view, position)?, BTreeSet::new());
+    for (seen, group) in &reads.groups {
+        let declared = group.iter().filter(|read| !Delegation::is_declaration(read)).map(|read| read.get_name());
+        names.extend(declared.filter(|name| erasures.covers(name, seen.cursor.position)));
+    }
+    if !names.is_empty() {
+        record.details.erase(|name| names.contains(name), false);
+        cause.erase_keys(|name| names.contains(name));
+        if cause.reason == Reason::StaleRead && cause.changed_keys.is_empty() {
+            ERASED_READ_DETAIL.clone_into(&mut cause.detail);
+        }
+    }
+    Ok(())
 }
 
 /// Fails unless `principal` may delete every key that can be under the stored `prefix`.

@@ -8,6 +8,7 @@ use super::{
     Permit, Predecessors, Reason, Relations, Spend, Submission, Transition,
     approval::{StoredVerdict, await_approval},
     checks::{PolicyEvaluation, build_expiry_cause, find_changed_state, find_flagged_reads},
+    erasure::clear_refusal,
     get_lost_commit,
     group::evaluate_group,
     hold::{self, Condition, Content, HoldIndex, IndexEntry},
@@ -343,6 +344,7 @@ impl<'a> Evaluation<'a> {
         let GateInput { id, content: Content { submission, .. }, .. } = self.input;
         self.record.decide(transition, position, context.now_ms)?;
         self.update_trail()?;
+        clear_refusal(context.transaction, &submission.reads, &mut self.record)?;
         if self.is_stored {
             write_record(context.transaction, id, &self.record)?;
             hold::delete_content(context, id)?;

@@ -4,6 +4,7 @@ use super::{
     ActionId, ActionRecord, Cause, Charge, Commit, Consistency, ContestState, Decision, Executor, Process, Reason,
     RecordDetails, Submission,
     checks::{PolicyEvaluation, find_changed_state, find_flagged_reads, find_forbidden_spend},
+    erasure::clear_refusal,
     get_kind_policy,
     relations::{Readiness, RelatedWrites, check_dependencies},
     success_writes::store_success_writes,
@@ -211,7 +212,8 @@ pub fn record_locally(
     };
     let trail = Trail::new(header, submission, Some(&get_kind_policy(transaction, &kind)?.unwrap_or_default()), false)?;
     let details = RecordDetails { trail: Some(trail), ..RecordDetails::default() };
-    let record = ActionRecord { content_hash, kind, position, decided_at_ms: None, decision, details };
+    let mut record = ActionRecord { content_hash, kind, position, decided_at_ms: None, decision, details };
+    clear_refusal(transaction, &submission.reads, &mut record)?;
     let id = ActionId::new(&submission.request_id, principal.device);
     insert_record(transaction, &id, &record)?;
     if record.get_commit().is_none() && !submission.writes.is_empty() {

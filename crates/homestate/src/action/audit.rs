@@ -35,6 +35,7 @@ impl Store {
     /// Returns what the action read, its payload, the policy's terms, its member, its approver and its times. `request_id`
     /// is as for [`Self::get_action_status`].
     pub fn audit_action(&self, request_id: &str) -> Result<ActionAudit> {
+        self.check_not_erased()?;
         let audit = self.actions.lock().run_query(self, |step, entries| {
             let request_id = resolve_name(step, entries, request_id)?;
             if let Some(entry) = find_entry(entries, &request_id).map(|index| &entries[index]) {

@@ -1,14 +1,21 @@
-//! Removes erased keys from the reads that the device keeps of its past actions.
+//! Removes erased keys from the reads that the device keeps of its actions.
 
 use homestate_core::{
+    contract::{Cause, ERASED_READ_DETAIL, Reason, Submission},
+    delegation::Delegation,
     erasure::{DeletedScope, Erasures, list_deleted_scopes},
     scope::ScopeId,
-    token::ReadSet,
+    token::{Read, ReadSet, Selector},
+    view::ItemView,
 };
 
 use super::{
-    RollbackGuard, coordinator::Step, kept_payloads::delete_payloads, lost_submissions::has_erased_entry,
-    progress::mark_contested_actions,
+    RollbackGuard,
+    coordinator::Step,
+    entry::Entry,
+    kept_payloads::delete_payloads,
+    lost_submissions::has_erased_entry,
+    progress::{mark_contested_actions, refuse_if_unsent},
 };
 use crate::{Result, Store, StoreTransaction};
 
@@ -23,6 +30,41 @@ pub(super) fn is_in_deleted_scope(transaction: &mut StoreTransaction<'_>, reques
     Ok(DeletedScope::load(transaction, id)?.is_some())
 }
 
+/// Returns the cause with which the gate would refuse `submission` because of `erasures`.
+fn find_erasure_cause(
+    transaction: &mut StoreTransaction<'_>,
+    submission: &Submission,
+    erasures: &Erasures,
+) -> Result<Option<Cause>> {
+    if is_in_deleted_scope(transaction, &submission.request_id)? {
+        return Ok(Some(Cause::new(Reason::Cancelled, "the action's scope was deleted")));
+    }
+    for (seen, reads) in &submission.reads.groups {
+        let is_stale = |read: &Read| {
+            !matches!(read.selector, Selector::Key { is_absent: true, .. })
+                && !Delegation::is_declaration(read)
+                && erasures.covers(read.get_name(), seen.cursor.position)
+        };
+        // A cursor of a lost log says nothing about the positions of this one.
+        if reads.iter().any(is_stale) && transaction.contains_cursor(seen.cursor)? {
+            return Ok(Some(Cause::new(Reason::StaleRead, ERASED_READ_DETAIL)));
+        }
+    }
+    Ok(None)
+}
+
+/// An action that waits for a handler would otherwise keep its erased keys or its payload until it expires.
+fn refuse_erased_entries(step: &mut Step<'_, '_>, entries: &mut Vec<Entry>, erasures: &Erasures) -> Result<()> {
+    for id in Vec::from_iter(entries.iter().filter(|entry| entry.is_held()).map(|entry| entry.id)) {
+        if let Some(index) = entries.iter().position(|entry| entry.id == id)
+            && let Some(cause) = find_erasure_cause(step.transaction, &entries[index].submission, erasures)?
+        {
+            refuse_if_unsent(step, entries, index, cause)?;
+        }
+    }
+    Ok(())
+}
+
 fn retain_submissions(step: &Step<'_, '_>, is_kept: &dyn Fn(&[u8]) -> bool) -> Result<()> {
     let retain = |guard: &dyn RollbackGuard| guard.retain_submissions(step.process.holder, is_kept);
     match step.holder.with_guard(step.transaction.get_store(), retain) {
@@ -35,6 +77,7 @@ impl Store {
     /// A commit that has read an erased key is contested, because the writes that could contest it are gone.
     pub(crate) fn clear_erased_reads(&self, erasures: &Erasures) -> Result<()> {
         self.actions.lock().run_step(self, |step, entries| {
+            refuse_erased_entries(step, entries, erasures)?;
             mark_contested_actions(step, entries)?;
             step.watches.remove_erased(step.transaction, erasures)?;
             mark_contested_actions(step, entries)?;

@@ -241,20 +241,35 @@ fn enforce_send_deadline(step: &mut Step<'_, '_>, entry: &mut Entry) -> Result<b
 /// Refuses an action that was never sent. Any other waits for the gate, as does one that the guard has no room for.
 pub(super) fn cancel_entry(step: &mut Step<'_, '_>, entries: &mut Vec<Entry>, index: usize) -> Result<()> {
     step.output.needs_session = true;
-    let entry = &mut entries[index];
-    if can_refuse_locally(step, entry)? && matches!(entry.progress.phase, Phase::Unsent(_)) {
-        refuse_unsent_entry(step, entry, Cause::new(Reason::Cancelled, ""))?;
-        let cancelled = entries.remove(index);
-        delete_entry(step, &cancelled)?;
-        refuse_unsent_members(step, entries, &cancelled)?;
-        return release_predecessors(step, entries);
+    if refuse_if_unsent(step, entries, index, Cause::new(Reason::Cancelled, ""))? {
+        return Ok(());
     }
+    let entry = &mut entries[index];
     entry.apply(step.transaction, Event::Cancel)?;
     if advance_entry(step, entry, false)? {
         delete_entry(step, &entries.remove(index))?;
         return release_predecessors(step, entries);
     }
     step.publish_status(entry).map(drop)
+}
+
+/// Refuses and removes the entry at `index` with its group, unless only the gate can. Returns whether it has.
+pub(super) fn refuse_if_unsent(
+    step: &mut Step<'_, '_>,
+    entries: &mut Vec<Entry>,
+    index: usize,
+    cause: Cause,
+) -> Result<bool> {
+    let entry = &entries[index];
+    if !(can_refuse_locally(step, entry)? && matches!(entry.progress.phase, Phase::Unsent(_))) {
+        return Ok(false);
+    }
+    step.output.needs_session = true;
+    refuse_unsent_entry(step, entry, cause)?;
+    let refused = entries.remove(index);
+    delete_entry(step, &refused)?;
+    refuse_unsent_members(step, entries, &refused)?;
+    release_predecessors(step, entries).map(|()| true)
 }
 
 /// Refuses the unsent actions of the group of `refused`. The gate refuses any other.

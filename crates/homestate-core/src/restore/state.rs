@@ -116,6 +116,8 @@ impl RestoreState {
             }
             Input::Report { id, device, holder } if id == self.id => {
                 self.missing_reports.retain(|store, _| !store.is_reported_by(device, holder));
+                // A later upload may bring back its enrollment, and a session reports only once.
+                self.known_devices.iter_mut().for_each(|known| _ = known.insert(device));
             }
             Input::Enrollment(device) => self.known_devices.iter_mut().for_each(|known| _ = known.insert(device)),
             Input::Leaf(device) => {
@@ -234,5 +236,17 @@ mod tests {
         assert!(!state.is_held());
         let state = state.apply(build_begin(3, RestoreSource::Snapshot), &devices);
         assert_eq!(state.list_awaited_devices(), [DeviceId(7)]);
+    }
+
+    #[test]
+    fn device_that_has_reported_is_not_awaited_again_when_its_enrollment_returns() {
+        let (id, holder) = (RestoreId { generation: Generation(1), rollback_count: 0 }, HolderId(1));
+        let devices = [1, 2, 3]
+            .map(|device| DeviceRecord { enrolled_at_ms: 1, ..DeviceRecord::build_placeholder(DeviceId(device)) });
+        let active_stores = vec![StoreId { device: DeviceId(2), holder: Some(holder) }];
+        let begin = Input::Begin { id, source: RestoreSource::Snapshot, position: 1, now_ms: 0, active_stores };
+        let state = RestoreState::default().apply(begin, &devices[..1]);
+        let state = state.apply(Input::Report { id, device: DeviceId(2), holder }, &devices[..1]);
+        assert_eq!(state.apply(Input::Upload, &devices).list_awaited_devices(), [DeviceId(1), DeviceId(3)]);
     }
 }

@@ -26,6 +26,10 @@ impl Clock {
         self.get(dot.chain) >= dot.index
     }
 
+    pub fn contains_all(&self, other: &Self) -> bool {
+        other.0.iter().enumerate().all(|(chain, length)| self.get(chain) >= *length)
+    }
+
     /// Adds `dot` and its predecessors in its chain.
     pub fn insert(&mut self, dot: Dot) {
         if self.0.len() <= dot.chain {

@@ -308,13 +308,19 @@ impl Derivation<'_> {
     /// recovers what only inactive stores keep of the cloud's `lost` clock, because an active store has uploaded that.
     fn add_reports(&mut self, restore_ns: u64, lost: &Clock) {
         let household = self.household;
-        let (mut missing_stores, mut has_waiver) = (Vec::new(), false);
+        let (mut missing_stores, mut leaves, mut has_waiver) = (Vec::new(), Vec::new(), false);
         for event in household.events.iter().filter(|event| (event.start_ns..=event.end_ns).contains(&restore_ns)) {
             if let Operation::StoreInactive { device } | Operation::ReportWaived { device } = event.operation {
                 missing_stores.push(Replica::Device(device));
                 has_waiver |= matches!(event.operation, Operation::ReportWaived { .. });
+            } else if let Operation::ReportPartial { device } = event.operation {
+                leaves.push(Replica::Device(device));
+                has_waiver = true;
             }
         }
+        let is_reporting = |leaf: &Replica| !missing_stores.contains(leaf) && !household.is_retired(*leaf);
+        let reporting_leaves = Vec::from_iter(leaves.iter().copied().filter(is_reporting));
+        missing_stores.extend(leaves);
         // A backup has its clock before it replaces its store.
         for index in 0.. {
             let Some(&store) = missing_stores.get(index) else { break };
@@ -330,6 +336,24 @@ impl Derivation<'_> {
             let mut confirmed = self.find_surviving(restore_ns, &[]);
             confirmed.intersect(lost);
             self.recovered.merge(&confirmed);
+        }
+        self.add_leaf_writes(restore_ns, &reporting_leaves);
+    }
+
+    /// Recovers the writes that `leaves` saved before `restore_ns`. A clock is causally closed, so it omits a write whose
+    /// past is not recovered.
+    fn add_leaf_writes(&mut self, restore_ns: u64, leaves: &[Replica]) {
+        let household = self.household;
+        for &index in self.knowledge.causal_order.iter().filter(|_| !leaves.is_empty()) {
+            let transaction = &household.transactions[index];
+            if matches!(transaction.author, Author::Replica(author) if leaves.contains(&author))
+                && transaction.status == Status::Saved
+                && transaction.end_ns < restore_ns
+                && self.recovered.contains_all(&self.knowledge.pasts[index])
+                && !transaction.writes.clone().any(|write| household.losses.may_be_absent(write, GATE, NEVER))
+            {
+                self.knowledge.add_transaction(&mut self.recovered, index);
+            }
         }
     }
 

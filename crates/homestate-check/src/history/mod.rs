@@ -135,10 +135,10 @@ pub enum Operation {
     /// The gate committed `action`, and a restore removed that commit from the cloud's log.
     CommitLost { action: ActionId },
     /// A restore removed the gate's decision on `action` from the cloud's log, and a hold ended without it after an
-    /// [`Operation::ReportWaived`].
+    /// [`Operation::ReportWaived`] or an [`Operation::ArchiveGap`].
     DecisionWaived { action: ActionId },
-    /// After an [`Operation::ReportWaived`] a hold ended with the commit of `action` and without its writes, so the gate
-    /// applied them under new versions.
+    /// After an [`Operation::ReportWaived`] or an [`Operation::WriteLost`] a hold ended with the commit of `action` and
+    /// without its writes, so the gate applied them under new versions.
     WritesReapplied { action: ActionId },
     /// Damage at `start_ns` destroyed the local record of the unfinished `action`, and the repair reported that. Until a
     /// resubmission, its store cannot tell which caller it was from.
@@ -167,11 +167,16 @@ pub enum Operation {
     NotBefore { action: ActionId },
     /// The last [`Operation::CloudRestored`] lacked the archive's end, so it may have lost what the cloud service had saved.
     ArchiveGap,
-    /// A log that a restore has replaced purged the delete `version`, and no write names it as superseded. A repair or an
+    /// A log that a restore has replaced purged the delete `version`, and no write names it as superseded. A later repair or
     /// [`Operation::ArchiveGap`] may lose that purge, and the delete then stands in for the marker that flags a later put.
     PurgeLost { version: Version },
     /// The store `device` ran one [`Operation::Effect`] of `action`.
     EffectRunner { action: ActionId, device: DeviceIndex },
+    /// The hold of each restore between the two times awaited the leaf `device`, which reports only its own writes.
+    ReportPartial { device: DeviceIndex },
+    /// The webhook of `action` took effect, an [`Operation::ArchiveGap`] lost that commit, and no store reported it. The
+    /// gate may commit the action again, and send one more webhook.
+    WebhookLost { action: ActionId },
 
     /// The only write of `key`, which no other operation reads. It left its device after `start_ns`, and the cloud had it by
     /// `end_ns`. `is_required` is false if a loss of data may have destroyed it.

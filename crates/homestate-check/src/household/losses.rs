@@ -37,10 +37,8 @@ pub struct Losses {
     returned_writes: FxHashMap<usize, Vec<usize>>,
     /// Each repaired store, with the time of the damage and whether it lost a write.
     repairs: Vec<(Replica, u64, bool)>,
-    /// The deletes of [`Operation::PurgeLost`].
-    purged_deletes: FxHashSet<usize>,
-    /// The time of the first [`Operation::ArchiveGap`].
-    first_gap_ns: Option<u64>,
+    /// By delete of [`Operation::PurgeLost`]: the time of the first damage or gap that follows it.
+    purge_loss_times_ns: FxHashMap<usize, u64>,
 }
 
 impl Losses {
@@ -51,10 +49,7 @@ impl Losses {
                 losses.add_repair(household, Replica::Device(*device), lost, event);
                 losses.repairs.push((Replica::Device(*device), event.start_ns, !lost.is_empty()));
             } else if let Operation::PurgeLost { version } = event.operation {
-                let index = household.writes.iter().position(|write| write.version == Some(version));
-                losses.purged_deletes.extend(index.filter(|&index| household.writes[index].value.is_none()));
-            } else if event.operation == Operation::ArchiveGap {
-                losses.first_gap_ns.get_or_insert(event.start_ns);
+                losses.purge_loss_times_ns.extend(find_purge_loss(household, version));
             }
         }
         losses.add_lost_writes(household);
@@ -151,8 +146,7 @@ impl Losses {
 
     /// Returns true if the purged delete `write` may be shown at `time_ns` in place of a marker.
     pub fn may_replace_marker(&self, write: usize, time_ns: u64) -> bool {
-        let mut losses_ns = self.repairs.iter().map(|(_, damage_ns, _)| *damage_ns).chain(self.first_gap_ns);
-        self.purged_deletes.contains(&write) && losses_ns.any(|loss_ns| loss_ns <= time_ns)
+        self.purge_loss_times_ns.get(&write).is_some_and(|&loss_ns| loss_ns <= time_ns)
     }
 
     pub fn iter_rewritten(&self) -> impl Iterator<Item = usize> {
@@ -247,4 +241,14 @@ fn list_lost_writes(household: &Household) -> Vec<(usize, u64)> {
         }
     }
     lost_writes
+}
+
+/// Returns the index of the delete `version`, and the time of the first damage or gap that can have lost its purge.
+fn find_purge_loss(household: &Household, version: Version) -> Option<(usize, u64)> {
+    let index = household.writes.iter().position(|write| write.version == Some(version) && write.value.is_none())?;
+    let is_later_loss = |event: &&Event| {
+        matches!(event.operation, Operation::DeviceRepaired { .. } | Operation::ArchiveGap)
+            && household.get_transaction(index).start_ns < event.start_ns
+    };
+    Some((index, household.events.iter().filter(is_later_loss).map(|event| event.start_ns).min()?))
 }

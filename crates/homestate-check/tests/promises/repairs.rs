@@ -232,6 +232,8 @@ fn report_may_list_the_first_version_of_an_action_that_committed_twice() {
 fn superseded_delete_may_stand_in_for_a_marker_only_after_a_lost_purge_and_a_repair() {
     let run = |is_delete: bool, is_purge_lost: bool, is_repaired: bool| {
         let mut scenario = Scenario::new();
+        // It precedes the delete, and so cannot lose its purge.
+        record_repair(&mut scenario, PHONE, &[]);
         scenario.record(Operation::TombstoneRetention { count: 0 });
         scenario.delete(LAPTOP, "b", None);
         let old = if is_delete { scenario.delete(LAPTOP, "a", None) } else { scenario.put(LAPTOP, "a", None) };

@@ -285,3 +285,36 @@ fn copy_without_a_link_ends_no_watch() {
     assert_eq!(run(true), []);
     assert_eq!(run(false), [P3]);
 }
+
+#[test]
+fn webhook_repeats_once_for_each_gap_that_lost_it() {
+    let run = |lost_count: usize, effect_count: usize| {
+        let mut scenario = Scenario::new();
+        let action = scenario.run_action(Action { has_executor: true, ..Action::default() }, Committed);
+        scenario.record(Operation::DecisionWaived { action });
+        (0..lost_count).for_each(|_| scenario.record(Operation::WebhookLost { action }));
+        (0..effect_count).for_each(|_| scenario.record(Operation::Effect { action }));
+        scenario.check()
+    };
+    assert_eq!(run(1, 2), []);
+    assert_eq!(run(0, 2), [P3]);
+    assert_eq!(run(1, 3), [P3]);
+}
+
+#[test]
+fn partial_report_excuses_a_stale_read_of_others_writes_and_not_of_the_leafs_own() {
+    let run = |author: DeviceIndex| {
+        let mut scenario = Scenario::new();
+        let backup_ns = scenario.advance_time();
+        let read = scenario.list(LAPTOP, "rule/", &[]);
+        scenario.put(author, "rule/no-red-eye", None);
+        scenario.sync(&[author, WATCH]);
+        let restore_ns = scenario.restore_cloud(backup_ns);
+        scenario.writer.record(restore_ns, restore_ns + 1, Operation::ReportWaived { device: PHONE });
+        scenario.writer.record(restore_ns, restore_ns + 1, Operation::ReportPartial { device: WATCH });
+        scenario.run_action(Action { reads: vec![read], ..Action::default() }, Committed);
+        scenario.check()
+    };
+    assert_eq!(run(PHONE), []);
+    assert_eq!(run(WATCH), [P3]);
+}

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context as _, Result, ensure};
-use homestate::{DeviceId, Role, action::Consistency};
+use homestate::{DeviceId, Role, Version, action::Consistency};
 use homestate_check::history::{ActionId, DeviceIndex, Operation};
 use homestate_core::{contract, log::LogSource as _, memory_log::MemoryLog, request::Request, restore};
 use rand::Rng as _;
@@ -44,6 +44,8 @@ pub struct Holds {
     pub waivers: BTreeMap<u64, Waiver>,
     /// The decisions that their submitters had at a gap, each with the generation that the gap ended.
     pub received_decisions: BTreeSet<(u64, DecisionId)>,
+    /// The writes that a gap has lost, and that no full replica held then.
+    pub lost_versions: BTreeSet<Version>,
     /// The actions whose commit a gate has denied. Each must turn out to be waived.
     pub denied_commits: BTreeSet<ActionId>,
     /// The stores that have a lost position, each with the generation that lost it, until the hold ends.
@@ -149,7 +151,12 @@ impl Household {
     ) -> Result<()> {
         let Some(start_ns) = self.holds.start_ns else { return Ok(()) };
         for store in self.devices.iter().filter(|store| device.is_none_or(|device| store.get_id() == device)) {
-            self.history.record_since(start_ns, Operation::ReportWaived { device: store.history_index });
+            let device = store.history_index;
+            let operation = match lacks_whole_report {
+                true => Operation::ReportWaived { device },
+                false => Operation::ReportPartial { device },
+            };
+            self.history.record_since(start_ns, operation);
         }
         let waiver = Waiver::read_log(&self.history.outcomes, cloud.cluster.reference.get_log(self.id), false)?;
         self.holds.waivers.entry(cloud.cluster.generation).or_insert(waiver).lacks_whole_report |= lacks_whole_report;

@@ -124,6 +124,7 @@ impl Household {
                     && !self.devices.iter().any(|device| is_held_by(device, version))
                 {
                     let value = (operation == batch::Operation::Put).then(|| hash_value(&value.to_vec().into()));
+                    self.holds.lost_versions.insert(version);
                     let (key, version) = (key.to_owned(), convert_version(version));
                     self.history.count_event("archive.lost_write");
                     self.history.record(Operation::WriteLost { key, value, version });

@@ -100,6 +100,10 @@ impl Household {
                     self.holds.denied_commits.remove(&action);
                     if logs.has_gap && status.state == ActionState::Committed {
                         self.history.outcomes.record_gap_loss(action);
+                        if self.dispatchers.effects.contains(&(*generation, action)) {
+                            self.history.count_event("archive.lost_webhook");
+                            self.history.record(Operation::WebhookLost { action });
+                        }
                     }
                     if self.may_have_forgotten(status.device) {
                         self.history.outcomes.record_forgotten_decision(action);
@@ -107,7 +111,9 @@ impl Household {
                 }
                 // A hold that knew the decision may still have ended without its writes.
                 let mut later = statuses_by_generation.range(generation + 1..).filter_map(|(_, later)| later.get(&id));
-                if waivers().next().is_some() && later.any(|later| later.write_versions != status.write_versions) {
+                let may_lack_writes = waivers().any(|waiver| waiver.lacks_whole_report)
+                    || status.write_versions.iter().any(|version| self.holds.lost_versions.contains(version));
+                if may_lack_writes && later.any(|later| later.write_versions != status.write_versions) {
                     self.history.count_event("cloud.reapplied_writes");
                     self.history.record(Operation::WritesReapplied { action });
                 }

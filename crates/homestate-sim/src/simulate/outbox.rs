@@ -3,7 +3,7 @@
 //! A dispatcher can crash at any step, and a second one can start for the same effect, as after an election. Each
 //! belongs to one cluster, so those of a replaced cluster keep sending for as long as it runs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail, ensure};
 use homestate_authority::dispatcher::{Command, Delivery, Dispatcher, Input, TargetTerms};
@@ -41,6 +41,8 @@ pub struct Dispatchers {
     running: Vec<Task>,
     /// What the idempotent target did with each action.
     stored_outcomes: BTreeMap<ActionId, Outcome>,
+    /// The actions whose webhooks took effect, each with the generation that sent it.
+    pub effects: BTreeSet<(u64, homestate_check::history::ActionId)>,
 }
 
 impl Dispatchers {
@@ -122,7 +124,7 @@ impl Dispatchers {
                             .archive
                             .iter_mut()
                             .try_for_each(|archive| archive.check_webhook(household, &task.action))?;
-                        let delivery = match self.send_webhook(&dispatch, random, history)? {
+                        let delivery = match self.send_webhook(task.generation, &dispatch, random, history)? {
                             Outcome::Unknown => {
                                 let retry_after_ms = random.random_bool(0.2).then(|| random.random_range(0..2_000));
                                 Delivery::Inconclusive { result: Outcome::Unknown.into(), retry_after_ms }
@@ -141,7 +143,13 @@ impl Dispatchers {
     }
 
     /// The request or its response may be lost, and the outcome is then unknown.
-    fn send_webhook(&mut self, dispatch: &Dispatch, random: &mut SmallRng, history: &mut History) -> Result<Outcome> {
+    fn send_webhook(
+        &mut self,
+        generation: u64,
+        dispatch: &Dispatch,
+        random: &mut SmallRng,
+        history: &mut History,
+    ) -> Result<Outcome> {
         let effect = &dispatch.effect;
         let id = ActionId::new(&effect.request_id, effect.device);
         history.count_event("outbox.webhook");
@@ -161,7 +169,9 @@ impl Dispatchers {
             None => {
                 let outcome = if random.random_bool(0.8) { Outcome::Succeeded } else { Outcome::Failed };
                 if outcome == Outcome::Succeeded {
-                    history.record_effect(parse_action_id(&effect.request_id));
+                    let action = parse_action_id(&effect.request_id);
+                    history.record_effect(action);
+                    self.effects.insert((generation, action));
                 }
                 self.stored_outcomes.extend((effect.kind == IDEMPOTENT_KIND).then_some((id, outcome)));
                 outcome

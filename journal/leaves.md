@@ -73,6 +73,9 @@ without leaves was not measured.
 | 3 | The gap lost a leaf's write after the leaf had unsubscribed from it | Checker |
 | 50, 223 | The checker took the service's lost writes, and their pasts, for recovered by the hold | Checker |
 | 243 | The gap lost the commit of a webhook that was sent | Simulator |
+| 116; 62 and 323 without `leaves` and `device-damage` | An active store reported before another store's upload brought back its enrollment. The hold then awaited it again, and a session reports once. A report now makes its device known | Product |
+| 1008 | The gap lost a commit after its webhook and before any device had the decision, so the gate committed the held action again. `docs/backup.md` allows that. The gate could withhold the webhook of every action that a device sent before the restore, but the service's retry looks like a new request | Checker |
+| 198 on 0aa1bec9, without `leaves` and `device-damage` | The submitter had a commit's reply, and only the service had read its write. The gate applied it again under a new version, which the simulator expected only after a waiver | Simulator |
 
 Seed 2310000397 with `--add-kinds leaves` reported a divergent leaf on 0aa1bec9. All replicas were equal: the simulator replaced
 the version of a repair's copy by its original's in the full replicas' final states, and not in the leaf's.
@@ -87,9 +90,6 @@ the version of a repair's copy by its original's in the full replicas' final sta
   it overwrote twice then returns as a conflict.
 - The simulator does not know that a gap loses what only leaves saw of others' writes. So it rejects a token that names such a
   write (seeds 1065 and 1244), and takes a leaf for the holder of a write that damage destroyed in its author's store (seed 990).
-- Seed 1008 runs an effect twice, apparently a webhook: a gap lost its commit before any device saw it, and the gate committed
-  the held action again. Seed 116 never ends its hold, which awaits a synchronized full replica whose enrollment three gaps
-  lost. It may have become awaited again after its report, which a store sends once. Neither has a script.
 - A leaf whose enrollment a restore has lost keeps the name `unknown`, unless a full replica knew it.
 - A leaf does not save its lost summaries again. That needs a backup older than 90 days, and no full replica with the record.
 - A hold cannot await a leaf whose enrollment is lost, unless a full replica knows of it or it connects during the hold.

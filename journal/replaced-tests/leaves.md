@@ -67,3 +67,20 @@ It made these changes, which no second model has checked.
 | `a_leaf_does_not_save_again_a_value…` | Syncs the leaves in the order of their ids. It adds both roles, a second overwrite and a compaction |
 | Two tests in `scope_recovery.rs` | They still expected the message and the lines from before the field `scope` |
 | A superseded delete in a read | **Looser** in one case, `PurgeLost`: a replaced log purged that delete, no write names it, and a repair or a gap precedes the read. The checker already accepts a marker there, which `docs/restore.md` promises for such a put, and users see the same conflict. In seed 2420004440 a rewind had dropped the purge's record and damage the index, so the store had no evidence, and reported an incomplete repair. Seed 1114 of the kinds in [leaves](../leaves.md) is the case of a gap |
+
+## Fourth check
+
+Model-labelled, by a model that wrote none of the earlier changes.
+
+| Change | Verdict |
+|---|---|
+| `PurgeLost` | Justified, and too wide. It hides no value: the write must be a delete, the item must have a put, and with purges the checker accepts any unknown delete there. But any earlier repair or gap enabled it, even one before the delete existed. The loss must now follow the delete. It still accepts the repair of any store, because that store's report spreads the delete, and any retirement in a replaced log counts as a purge |
+| `ReportWaived` for every leaf at a gap | Too wide: the gate could ignore a leaf's own writes, which the hold awaits. A leaf now gets `ReportPartial`, and its writes count as recovered. Exempt remain those that it unsubscribed from, that the service replaced, or whose past has a write that only leaves or waived stores hold |
+
+It made these changes, which no second model has checked.
+
+| Check | Change | Planted violation |
+|---|---|---|
+| An effect runs at most once | **Looser** in one documented case, `WebhookLost`: one more effect for each generation that sent the webhook and whose commit a gap lost, if no store reported it | `webhook_repeats_once_for_each_gap_that_lost_it` |
+| A commit's writes under new versions | Narrower with leaves, and **looser** without: it needs a waived whole report, or a gap that lost a write that no full replica held. A leaf's partial report excuses no stale read of such a write any more | `commit_may_miss_a_reapplied_write_only_while_…` |
+| Leaves' reports | Narrower, as above | `partial_report_excuses_a_stale_read_of_others_writes_…` |

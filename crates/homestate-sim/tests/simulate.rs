@@ -145,6 +145,25 @@ fn leaves_recover_from_gaps_in_the_archive() {
 }
 
 #[test]
+fn gaps_that_lose_an_enrollment_or_a_sent_webhook_pass() {
+    let kinds =
+        vec![Kind::Leaves, Kind::RestoreCycle, Kind::ArchiveGap, Kind::Service, Kind::Enrollment, Kind::DeviceDamage];
+    let options = Options { kinds: Some(kinds), ..Options::default() };
+    for seed in [116, 1008] {
+        assert_eq!(run_seeds(seed, 1, 1, &options).failures, [].into());
+    }
+}
+
+#[test]
+fn gap_without_a_waiver_gives_the_writes_of_a_commit_new_versions() {
+    let options =
+        Options { kinds: Some(vec![Kind::RestoreCycle, Kind::ArchiveGap, Kind::Service]), ..Options::default() };
+    let summaries = [55, 90, 326, 414].map(|seed| run_seeds(seed, 1, 1, &options));
+    summaries.iter().for_each(|summary| assert_eq!(summary.failures, [].into()));
+    assert!(summaries.iter().any(|summary| summary.counts.contains_key("cloud.reapplied_writes")));
+}
+
+#[test]
 fn spent_is_exact_after_write_offs_and_changes_of_the_period() {
     let kinds = Some(vec![Kind::Ledger, Kind::Removal, Kind::Refund, Kind::CloudRestore]);
     let summary = run_seeds(0, 40, 2, &Options { kinds, ..Options::default() });

@@ -128,6 +128,16 @@ Only the end-to-end tests run the server's wake-up queue. The simulator runs the
 | 2330000026, 2330002114 | Damage destroyed a refused dependency, and the workload never submitted it again | It does |
 | 2340000843 | Damage and a cloud restore destroyed both copies of a success write, and the repair's report named its key | The simulator exempts only the keys that a report names |
 | 2340000672 | The `--links` scenario sent 40,313 bytes against a bound of 40,016 | The limit of 1 KiB of reads in a trail |
-| 2340001384 | After an override a dependency's writes were applied again, and then the originals returned. The merged record names one set, so the other made the dependent `stale_read` | The writes that any live version of the record names are ignored. Once a later outcome replaces those versions, the needless refusal is possible again |
-| 2340003493 | The submitter crashed in an effect that it knew only from the reply, and wrote the record without the `writes_on_success`. A restore lost them, and another device's report of success came before the submitter's | The submitter applies them if they have no receipt. Only the simulator covers it |
-| 2340002792 | A forgotten schedule was approved and committed after the simulator had passed the expiry of orphaned effects, so it ended without an outcome | Open. Probably the simulator must pass that expiry again |
+| 2340001384 | After an override a dependency's writes were applied again, and then the originals returned. The merged record names one set, so the other made the dependent `stale_read` | The writes that any live version of the record names are ignored. The fix is partial, see below |
+| 2340003493 | The submitter crashed in an effect that it knew only from the reply, and wrote the record without the `writes_on_success`. A restore lost them, and another device's report of success came before the submitter's | The submitter applies them if they have no receipt |
+| 2340002792 | A forgotten schedule was approved and committed after the simulator had passed the expiry of orphaned effects, so it ended without an outcome | The simulator's drain waits until the gate holds no schedule. Its clock step had counted the held schedule as an orphan, but a schedule expires later than the step reaches. The product ends such effects as `not_run` at their expiry |
+| 776349, default kinds | A removed device's version had both an untrusted outcome and `contested`. The authority reverted the outcome and kept the flag, but dropped the writes that had caused it, so `changes` was empty | The reverted record keeps those writes |
+
+## Open defects
+
+Both need a restore that has lost a commit's `writes`, which the authority then applies again with new versions. Neither loses data.
+
+| Defect | Cause | What a fix needs |
+|---|---|---|
+| A needless `stale_read` of a dependent, as in seed 2340001384 | After an override both the new versions and the originals may be live. `Commit::writes` names one set, and the other is known only from a concurrent version of the record. The next write of the record, such as an outcome, supersedes that version | A record or relation that stores both sets, which changes the stored format and the merge |
+| A key in both `writes` and `writes_on_success` ends as a conflict of the two values | The success is applied before the restore hold ends, and supersedes only the lost version. `apply_reported_writes` then adds a concurrent one. In `submitter_applies_the_success_writes_that_a_restore_lost_before_another_devices_report`, `trip` ends as `flight pending` and `flight booked` | `ReportedWrites` must omit the keys that the success has replaced. `Commit::writes` then no longer has one version for each write |

@@ -105,6 +105,9 @@ impl UntrustedResult {
             };
             has_untrusted = true;
             contest = record.get_commit().map_or(contest, |commit| commit.contest.max(contest));
+            if reverted.details.contesting_writes.is_empty() {
+                reverted.details.contesting_writes.clone_from(&record.details.contesting_writes);
+            }
             report_hashes.extend(untrusted.outcome.and_then(|(_, report_hash)| report_hash));
             reverted = untrusted.remove_from(record).into_iter().fold(reverted, ActionRecord::merge_later);
         }

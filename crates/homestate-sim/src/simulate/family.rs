@@ -3,7 +3,7 @@
 //! The actions of one group or sequence all read and write one key that the history omits. So the checker reports a
 //! refusal for each other's writes as unjustified.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use homestate::{
@@ -38,6 +38,8 @@ pub const ALLOWANCE: &str = "youth";
 #[derive(Default)]
 pub struct Family {
     actions: Vec<(history::ActionId, DeviceId)>,
+    /// The earlier actions of each action's group or sequence.
+    predecessors: BTreeMap<history::ActionId, Vec<history::ActionId>>,
     have_orphans_expired: bool,
     /// The actions whose `not_before` has not come, each with the time of its submission.
     schedules: Vec<(history::ActionId, u64, Timestamp)>,
@@ -146,7 +148,9 @@ impl Household {
         let (not_before, start_ns) =
             (delay_ms.map(|delay_ms| Timestamp(cloud.get_wall_time_ms() + delay_ms)), self.history.read_clock_ns());
         let device = self.devices[index].get_id();
-        for id in self.build_client(cloud, index, fresh_device).submit_related_actions(not_before)? {
+        let ids = self.build_client(cloud, index, fresh_device).submit_related_actions(not_before)?;
+        for (predecessor_count, &id) in ids.iter().enumerate() {
+            self.family.predecessors.insert(id, ids[..predecessor_count].to_vec());
             self.family.actions.push((id, device));
             self.family.schedules.extend(not_before.map(|time| (id, start_ns, time)));
         }
@@ -220,7 +224,7 @@ impl Household {
         Ok(has_entry)
     }
 
-    /// Returns the held actions if all wait for dependencies while an effect is orphaned, which only its expiry ends.
+    /// Returns the held actions if each depends on an orphaned effect, which only its expiry ends.
     pub(super) fn list_blocked_actions(&self) -> Result<Option<Vec<history::ActionId>>> {
         let mut ids = Vec::new();
         for device in &self.devices {
@@ -235,9 +239,15 @@ impl Household {
                 ids.push(*id);
             }
         }
-        let is_blocked =
-            || Ok::<_, anyhow::Error>(!self.devices[0].store.is_repairing() && self.has_orphaned_effect()?);
-        Ok((ids.is_empty() || (!self.family.have_orphans_expired && is_blocked()?)).then_some(ids))
+        if ids.is_empty() {
+            return Ok(Some(ids));
+        }
+        if self.family.have_orphans_expired || self.devices[0].store.is_repairing() {
+            return Ok(None);
+        }
+        let orphans = self.list_orphaned_effects()?;
+        let is_blocked = |id| self.family.predecessors[id].iter().any(|predecessor| orphans.contains(predecessor));
+        Ok(ids.iter().all(is_blocked).then_some(ids))
     }
 
     /// Call it when the clocks step past every expiry.
@@ -247,17 +257,20 @@ impl Household {
         Ok(())
     }
 
-    /// Reports whether no related action waits for an outcome or a report, as the first device shows them.
+    /// Reports whether no related action waits for its `not_before` or a report, as the first device shows them.
+    /// The gate holds a schedule even if a restore has made its store forget it.
     pub(super) fn are_related_actions_settled(&self) -> Result<bool> {
         for (id, device) in &self.family.actions {
             if self.devices[0].store.is_repairing() {
                 return Ok(false);
             }
             let id = ActionId::new(&id.to_string(), *device);
-            let record = self.devices[0].store.read(|view| Ok(contract::get_record(view, &id)?))?;
-            if !self.history.outcomes.removed_devices.contains(device)
-                && record.is_some_and(|record| record.get_status(&id).outcome == Some(Outcome::Unknown))
-            {
+            let record = self.devices[0].store.read(|view| Ok(contract::get_record_or_hold(view, &id)?))?;
+            let is_waiting = record.map(|record| record.get_status(&id)).is_some_and(|status| {
+                status.outcome == Some(Outcome::Unknown)
+                    || (status.state, status.reason) == (ActionState::Held, Some(Reason::Scheduled))
+            });
+            if is_waiting && !self.history.outcomes.removed_devices.contains(device) {
                 return Ok(false);
             }
         }

@@ -277,14 +277,15 @@ impl Household {
         }
     }
 
-    /// Reports whether an effect has no outcome because a restore made its store forget the action. It must end at expiry.
-    pub fn has_orphaned_effect(&self) -> Result<bool> {
-        let is_forgotten = |status: &ActionStatus| {
+    /// Lists the effects that have no outcome because a restore made their store forget the action. They must end at expiry.
+    pub fn list_orphaned_effects(&self) -> Result<Vec<homestate_check::history::ActionId>> {
+        let is_forgotten = |status: &&ActionStatus| {
             let id = parse_action_id(&status.request_id);
             self.devices.iter().any(|device| device.forgotten_actions.contains(&id))
                 && self.history.outcomes.lacks_outcome(status)
         };
-        Ok(self.devices[0].store.list_actions()?.iter().any(is_forgotten))
+        let statuses = self.devices[0].store.list_actions()?;
+        Ok(statuses.iter().filter(is_forgotten).map(|status| parse_action_id(&status.request_id)).collect())
     }
 
     /// Records the final states, and returns the trace hash and the counts, or the first violation.

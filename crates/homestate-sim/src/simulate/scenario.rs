@@ -211,11 +211,9 @@ impl Scenario {
                 .for_each(|household| household.request_period(&mut self.cloud, PeriodLength::Month));
             self.run_until("the change of the period", Household::poll_full_sync)?;
         }
-        if self
-            .households
-            .iter()
-            .try_fold(false, |is_found, household| anyhow::Ok(is_found | household.has_orphaned_effect()?))?
-        {
+        if self.households.iter().try_fold(false, |is_found, household| {
+            anyhow::Ok(is_found | !household.list_orphaned_effects()?.is_empty())
+        })? {
             self.count_event("cloud.expiry_of_orphaned_effects");
             self.households.iter_mut().try_for_each(Household::expire_blocked_actions)?;
             self.step_clocks(ACTION_EXPIRY_S * 1_000);

@@ -105,7 +105,8 @@ fn detail_ends_with_the_record_and_is_bounded() {
     let reads = (0..1000).map(|index| world.get_store(LAPTOP).get(&format!("memory/{index:020}")).unwrap().token);
     world.submit_and_sync(LAPTOP, Action { reads: reads.collect(), ..add_payload(build_booking("trip", 1)) });
     let recent = audit(&world, LAPTOP, "trip");
-    assert!((25..100).contains(&recent.reads.len()) && recent.reads.len() + recent.omitted_read_count == 1000);
+    // Each key has 27 bytes, and the limit is 1 KiB.
+    assert!((25..=1024 / 27).contains(&recent.reads.len()) && recent.reads.len() + recent.omitted_read_count == 1000);
     summarize_records(&mut world);
     world.sync(LAPTOP);
     let old = audit(&world, LAPTOP, "trip");

@@ -51,6 +51,27 @@ fn relayed_report_of_a_removed_device_is_not_applied() {
 }
 
 #[test]
+fn reverted_report_keeps_the_writes_that_contested_the_commit() {
+    let mut world = World::create();
+    world.effect_outcome = Some(Outcome::Unknown);
+    world.get_store(WATCH).put("rule/1", "no timers").unwrap();
+    let reads = vec![world.get_store(LAPTOP).list("rule/").unwrap().token];
+    world.submit_and_sync(LAPTOP, Action { reads, executor: Executor::Device, ..Action::new("tea", "timer") });
+    world.sync(LAPTOP);
+    remove_device(&mut world, LAPTOP);
+    world.get_store(LAPTOP).report_outcome("tea", Outcome::Failed.into()).unwrap();
+    (0..2).for_each(|_| world.sync_peers(LAPTOP, WATCH));
+    [WATCH, PHONE].into_iter().for_each(|index| world.sync(index));
+    let status = world.get_status(PHONE, "tea");
+    assert_eq!(
+        (status.outcome, status.reason, status.contested),
+        (Some(Outcome::Unknown), Some(Reason::Conflict), true)
+    );
+    let changes = Vec::from_iter(status.changes.iter().map(|change| change.key.as_str()));
+    assert_eq!(changes, ["rule/1"]);
+}
+
+#[test]
 fn device_that_a_peer_has_refused_spends_nothing_unless_the_cloud_accepts_it_again() {
     let mut world = World::create_with_shares([0, 0, 100]);
     let backup = world.log.clone();

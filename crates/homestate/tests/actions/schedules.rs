@@ -54,6 +54,28 @@ fn contract_is_checked_at_its_time_and_the_expiry_counts_from_then() {
 }
 
 #[test]
+fn unclaimed_effects_of_a_scheduled_group_end_at_expiry() {
+    let mut world = World::create_with_shares([0; 3]);
+    let request_ids = ["flight", "hotel"];
+    let actions = request_ids.map(|request_id| {
+        let action = Action { executor: Executor::Device, expires_in_s: Some(60), ..build_booking(request_id, 1) };
+        schedule(&world, DAY_MS, action)
+    });
+    world.get_store(LAPTOP).submit_group(ActionGroup { group_id: "trip".into(), actions: actions.into() }).unwrap();
+    world.sync(LAPTOP);
+    for (duration_ms, expected) in [(DAY_MS, None), (61_000, Some(Outcome::NotRun))] {
+        world.advance_time(duration_ms);
+        (0..2).for_each(|_| world.sync(PHONE));
+        for status in request_ids.map(|request_id| world.get_status(PHONE, request_id)) {
+            assert_committed(&status);
+            assert_eq!(status.outcome, expected);
+        }
+    }
+    assert_eq!((world.effects.len(), world.get_budget().spent), (0, 0));
+    assert_gate_is_empty(&mut world);
+}
+
+#[test]
 fn past_time_holds_nothing_and_an_action_that_arrives_after_its_expiry_is_refused() {
     let mut world = World::create_with_shares([0; 3]);
     assert_committed(&world.submit_and_sync(LAPTOP, schedule(&world, -MONTH_MS, build_booking("past", 1))));

@@ -173,6 +173,33 @@ fn another_devices_report_applies_the_success_writes_of_a_commit_that_only_its_r
 }
 
 #[test]
+fn submitter_applies_the_success_writes_that_a_restore_lost_before_another_devices_report() {
+    let mut world = World::create_with_shares([0; 3]);
+    world.effect_outcome = None;
+    world.connect(LAPTOP);
+    let backup = world.log.clone();
+    let mut flight = plan_step(&world, "book", "flight", &[]);
+    flight.writes_on_success.extend(build_writes("ticket", "issued"));
+    world.get_store(LAPTOP).submit_action(flight).unwrap();
+    world.step_device(LAPTOP, Vec::new());
+    let mut messages = world.take_cloud_messages(LAPTOP);
+    messages.retain(|message| matches!(message, homestate_core::wire::Message::Response { .. }));
+    world.step_device(LAPTOP, messages);
+    assert!(world.run_effects(LAPTOP));
+    world.restart_device(LAPTOP);
+    world.restore_snapshot(backup);
+    assert_eq!(world.get_status(LAPTOP, "flight").outcome, Some(Outcome::Unknown));
+    world.sync_peers(LAPTOP, PHONE);
+    world.get_store(PHONE).report_outcome("flight", Outcome::Succeeded.into()).unwrap();
+    world.sync(PHONE);
+    world.sync_peers(LAPTOP, PHONE);
+    (0..3).for_each(|_| world.sync_all());
+    assert_eq!([LAPTOP, WATCH].map(|index| get_values(&world, index, "ticket")), [["issued"]; 2]);
+    assert!(get_values(&world, WATCH, "trip").contains(&"flight booked".to_owned()));
+    assert_gate_is_empty(&mut world);
+}
+
+#[test]
 fn dependency_whose_record_a_restore_has_lost_waits_for_its_report() {
     for outcome in [Outcome::Succeeded, Outcome::Failed] {
         let mut world = World::create_with_shares([300, 0, 0]);

@@ -21,7 +21,7 @@ AMD EPYC VMs with 4 GiB for each core, whose speeds differ by up to a factor of 
 
 ## The first table
 
-`storm-million.toml` at a0a3a3f6, which has 0.4.0's data path, once: 1,050,000 devices, 108 two-core machines for the servers
+`storm-million.toml` on 0aa1bec9 with this runner (d8fcdc57), once: 1,050,000 devices, 108 two-core machines for the servers
 and 56 for the devices. **The answer was no.** The runner lagged by 42 ms at p99, and restarted 34 servers up to 40 s into the run.
 It also began to record 40% of the servers only at about 50 s, so this table understates their CPU time and early packets by up to a third.
 
@@ -113,7 +113,7 @@ as unreachable, as it did in the logs of the run.
 
 ## The second dial
 
-With those timeouts and three cores for each server machine (e53165b6, before a rebase), the cluster survived the region's loss and return, and no
+With those timeouts and three cores for each server machine (b8df3741, applied to cc4e5dd6), the cluster survived the region's loss and return, and no
 promise was violated. But reconnect excess was 15 s at p99, and the time in failed attempts had a second peak at 8 to 12 s, with 3.5% of the reconnects.
 
 A device's six addresses were random nodes, and its rule "dial the leader's neighbour in the list next" applied only if the leader was among

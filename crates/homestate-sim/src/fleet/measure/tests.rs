@@ -140,3 +140,25 @@ fn an_escrow_update_ends_when_online_devices_hold_what_is_not_reserved() {
     assert_eq!(list_values(&log, Metric::EscrowUpdateExcessMs), [1200.0]);
     assert_eq!(list_values(&log, Metric::EscrowCoverage)[0], 0.75);
 }
+
+#[test]
+fn the_phases_of_a_reconnect_are_those_of_its_last_connection() {
+    let mut log = create_log();
+    let create_connection = |times_s, relayed_s| ConnectionLog { times_s, server_index: Some(2), relayed_s };
+    // The second connection is relayed only after the reconnect, and the third begins after it.
+    log.devices[1].connections = vec![
+        create_connection([10.0, 10.25, 10.5], Some(10.75)),
+        create_connection([12.0, 12.25, 12.5], Some(20.0)),
+        create_connection([30.0, 30.25, 30.5], Some(31.0)),
+    ];
+    log.devices[1].snapshots.extend([
+        create_snapshot(13.0, [0, 10], [0, 0], 100),
+        create_snapshot(14.0, [0, 10], [0, 10], 200),
+        create_snapshot(16.0, [20, 10], [20, 10], 300),
+    ]);
+    let (_, traces) = log.compute_samples(&Workload::parse(STORM).unwrap());
+    let [trace] = traces[..] else { panic!("expected one trace, found {traces:?}") };
+    let durations_s: [f64; PHASES.len()] = std::array::from_fn(|index| trace.get_duration_s(index));
+    assert_eq!(durations_s, [2.0, 0.25, 0.25, 0.5, 1.0, 0.0, 2.0]);
+    assert_eq!((trace.byte_counts, trace.is_relayed), ([10_000, 20_000], false));
+}

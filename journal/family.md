@@ -141,3 +141,11 @@ Both need a restore that has lost a commit's `writes`, which the authority then 
 |---|---|---|
 | A needless `stale_read` of a dependent, as in seed 2340001384 | After an override both the new versions and the originals may be live. `Commit::writes` names one set, and the other is known only from a concurrent version of the record. The next write of the record, such as an outcome, supersedes that version | A record or relation that stores both sets, which changes the stored format and the merge |
 | A key in both `writes` and `writes_on_success` ends as a conflict of the two values | The success is applied before the restore hold ends, and supersedes only the lost version. `apply_reported_writes` then adds a concurrent one. In `submitter_applies_the_success_writes_that_a_restore_lost_before_another_devices_report`, `trip` ends as `flight pending` and `flight booked` | `ReportedWrites` must omit the keys that the success has replaced. `Commit::writes` then no longer has one version for each write |
+
+Three of the 300 seeds from 2350000000 fail with `--kinds family,device-restore,guard-restore,device-copy,device-damage`, at 80996a5b too.
+Their causes come from reading the traces, and no experiment has confirmed them.
+
+| Seed | Violation | Probable cause |
+|---|---|---|
+| 2350000102 | A local commit is not `contested` by a concurrent put | The product. The store was restored with its guard, and damaged before it had synchronized. The repair lost one local record, probably the `lost-submission/` document from which `recover_watches` would have rebuilt the watch |
+| 2350000164, 2350000282 | A commit is `unverifiable`, although the history gives it no reads | The checker. The action has read its group's or sequence's key, which the history omits, and its store was repaired after the commit |

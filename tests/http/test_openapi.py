@@ -20,6 +20,11 @@ CONFIG = """
 
 [checks]
 negative_data_rejection.expected-statuses = [400, 403, 404, 405, 409, 412, 428]
+
+# These answer 503 when the generated `timeout_s` ends before the nodes have cleared their files.
+[[operations]]
+include-path-regex = "/(erase|scope/delete|member/remove)$"
+checks.not_a_server_error.expected-statuses = ["2xx", "4xx", 503]
 """
 CLUSTER_PATHS = "cluster(/(configuration|escrow|leader-zones|outbox|webhooks|shards/.*))?"
 ADMIN_PATHS = f"^/v1/admin/(household.*|{CLUSTER_PATHS}|node(/replicas.*)?)$"

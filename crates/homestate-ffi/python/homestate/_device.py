@@ -459,7 +459,7 @@ class Device:
     def list_actions(self) -> builtins.list[ffi.ActionStatus]:
         return self._device.list_actions()
 
-    def iterate_actions(self, **filters: Any) -> Iterator[ffi.ActionStatus]:
+    def iterate_actions(self, /, **filters: Any) -> Iterator[ffi.ActionStatus]:
         """As `list_actions`, newest first, with one page in memory at a time.
 
         The filters are `state`, `reason`, `outcome`, `kind`, `member`, `device`, `scope`, `budget`, `contested`,

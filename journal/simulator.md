@@ -354,6 +354,25 @@ The others are [those of copied, restored and repaired stores](copied-store-seed
 Ten of 70,000 seeds from 2200000000 failed, with a release build. [Copied stores](copied-store-seeds.md) and [late commits](late-commits.md) have
 their causes. No run of this size has followed the fixes, or leaves, scopes and approvals.
 
+## All additional kinds together
+
+Release builds of ed0a69d8 with the narrowed checks of leaves, except for the 975 seeds from 2440001000, which ran on a build
+11 commits earlier. "Combined" is `--add-kinds leaves,family,scopes,erasure,ledger`.
+
+| Seeds | Count | Failed |
+|---|---|---|
+| Default, from 2450000000 | 3,000 | 1 |
+| Combined, from 2440001000 and from 2440003000 | 975 and 1,300 | 1 and 6 |
+| `--kinds leaves,restore-cycle,archive-gap,service,enrollment`, from 500 | 500 | 0 |
+| The same with `device-damage`, from 0, on 9a738e99 with the narrowed checks | 500 | 4, with the message of the [damaged store that waits for a leaf](leaves.md) |
+
+| Seeds | At fault | Cause |
+|---|---|---|
+| 2450001740, 2440003114, 2440003212 | Product | Reverting a removed device's report kept `contested` and dropped its `changes`. Fixed by d4dc2aad |
+| 2440001926, 2440003538 | Product, **open** | A restore lost an erasure. A damaged store reported the erasure's record, and had lost its retirement of a value. The repeated request succeeds because of the record, and the erased value stays on every replica. After a report only the deletions of scopes run again |
+| 2440003697 | Product, **open** | After an override the gate applied a dependency's write again, and the original returned and made the dependent `stale_read`. [Seed 2340001384](family.md) leaves that case |
+| 2440003651, 2440003812 | Unknown, **open** | After damage and a restore, a leaf's held action asks for its resubmission. Its repair reported lost writes and no lost local record, and the simulator requires a reported document |
+
 ## Faults and checks of a seed
 
 The seed chooses 3 to 7 servers, 3 or 5 replicas and 2 to 4 devices, and shrinks sizes, limits and retention times. For about 8 simulated seconds the

@@ -24,6 +24,9 @@ use super::{
 
 /// The authority's writes are split into batches at the first transaction boundary after this, or after the size of a full round.
 const MAX_BATCH_RAW_BYTES: usize = 256 << 10;
+/// Fewer bytes of the authority's values stay uncompressed. That covers one commit with a typical audit trail, to which
+/// zstd would add a sixth of its instructions.
+const MIN_COMPRESSED_ROUND_BYTES: usize = 1536;
 /// A round takes no further request, upload, held action or marker once it has this size. The largest such step, a
 /// relayed transaction of 12 MiB with a marker for each value, then still fits a Raft entry of 32 MiB.
 pub const DEFAULT_MAX_ROUND_BYTES: u64 = 4 << 20;
@@ -355,14 +358,18 @@ impl<'a> Overlay<'a> {
         let value_bytes: usize = self.writes.iter().map(|write| write.value.len()).sum();
         let max_batch_bytes = self.max_round_bytes.min(MAX_BATCH_RAW_BYTES as u64) as usize;
         let mut builder = BatchBuilder::with_value_capacity(value_bytes.min(max_batch_bytes));
+        let finish_batch = match value_bytes {
+            ..MIN_COMPRESSED_ROUND_BYTES => BatchBuilder::finish_uncompressed,
+            _ => BatchBuilder::finish,
+        };
         for write in std::mem::take(&mut self.writes) {
             builder.push(&write.get_header(self.now_ms), &write.value);
             if write.ends_transaction && builder.get_raw_bytes() >= max_batch_bytes {
-                self.push_record(std::mem::take(&mut builder).finish());
+                self.push_record(finish_batch(std::mem::take(&mut builder)));
             }
         }
         if !builder.is_empty() {
-            self.push_record(builder.finish());
+            self.push_record(finish_batch(builder));
         }
     }
 

@@ -480,3 +480,19 @@ fn equal_value_of_the_cloud_service_does_not_replace_a_marker() {
     values.sort();
     assert_eq!(values, ["second", "unauthorized", "value"]);
 }
+
+#[test]
+fn values_of_a_round_are_compressed_from_1536_bytes() {
+    for (value_bytes, expects_compression) in [(1535, false), (1536, true)] {
+        let mut cloud = Cloud::new();
+        let value = Some(vec![b'x'; value_bytes].into());
+        let write = PreparedWrite { key: "note".into(), value, basis: Default::default() };
+        cloud.authority.receive(OPERATOR, Message::Request { id: 1, request: Request::Write(vec![write]) });
+        let Ok(Some(Round::Append(append))) = cloud.authority.prepare_round(&mut cloud.log, 0) else {
+            panic!("a put of {value_bytes} bytes produced no append")
+        };
+        let values = &append.records[0].batch.values;
+        assert_eq!(values.get_raw_length() as usize, value_bytes);
+        assert_eq!(values.get_stored_bytes().len() < value_bytes, expects_compression);
+    }
+}

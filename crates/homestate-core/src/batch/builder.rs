@@ -54,10 +54,12 @@ impl BatchBuilder {
     }
 
     /// As [`Self::finish`], but values that a receiver would refuse to decompress stay uncompressed.
-    pub fn finish_for_transfer(mut self) -> Batch {
-        if self.values.len() <= MAX_BATCH_VALUE_BYTES {
-            return self.finish();
-        }
+    pub fn finish_for_transfer(self) -> Batch {
+        if self.values.len() <= MAX_BATCH_VALUE_BYTES { self.finish() } else { self.finish_uncompressed() }
+    }
+
+    /// As [`Self::finish`], without compressing the values.
+    pub fn finish_uncompressed(mut self) -> Batch {
         self.end_transaction();
         let values = ValueColumn::from_uncompressed(self.values);
         Batch { versions: self.versions.finish(), keys: self.keys.finish(), values }

@@ -239,6 +239,8 @@ impl Device {
             );
         let may_be_unavailable = preview.state == ActionState::Held && action.on_unavailable == OnUnavailable::Refuse;
         let (mut connection, mut prepared) = (None, None);
+        // An action without writes may overtake an import, and its caller must not wait for that either.
+        let has_writes = action.iter_writes().next().is_some();
         let deadline = Instant::now() + time_limit.min(CONNECT_TIMEOUT);
         // The cloud's policy may name the executor.
         let checked = action.clone();
@@ -259,27 +261,27 @@ impl Device {
         let mut status = self.save_when_sendable(caller, &action, prepared, deadline, get_remaining_time).await?;
         if status.state == ActionState::Held && status.reason != Some(Reason::NoHandler) {
             connection.get_or_insert_with(|| self.hold_connection());
-            status = self.sync_action(&action, get_remaining_time()).await?;
+            status = self.sync_action(&action, get_remaining_time(), has_writes).await?;
             if action.on_unavailable == OnUnavailable::Refuse && self.wait_for_send(&action.request_id).await? {
-                status = self.sync_action(&action, get_remaining_time()).await?;
+                status = self.sync_action(&action, get_remaining_time(), has_writes).await?;
             }
             if status.outcome.is_none()
                 && timeout(get_remaining_time(), self.wait_for_capacity(&action.request_id)).await == Ok(true)
             {
-                status = self.sync_action(&action, get_remaining_time()).await?;
+                status = self.sync_action(&action, get_remaining_time(), has_writes).await?;
             }
         }
         if status.state == ActionState::Held && status.reason == Some(Reason::FreshFrom) {
             let deadline = Instant::now() + get_remaining_time().min(FRESH_FROM_TIMEOUT);
             if timeout_at(deadline, self.wait_for_decision(&action.request_id)).await.is_ok() {
-                self.sync_action(&action, get_remaining_time()).await?;
+                self.sync_action(&action, get_remaining_time(), has_writes).await?;
             }
         }
         while self.wait_for_effect(&action.request_id).await
             && connection.is_some()
             && self.get_sync_state().is_connected()
         {
-            let status = self.sync_action(&action, time_limit.min(CONNECT_TIMEOUT)).await?;
+            let status = self.sync_action(&action, time_limit.min(CONNECT_TIMEOUT), true).await?;
             // That sync may have renewed the permit of a postponed effect.
             let request_id = action.request_id.clone();
             let is_running = move |store: &Store| store.actions.lock().running.contains_key(&request_id);
@@ -310,14 +312,14 @@ impl Device {
         self.decode_status(self.explain_on_blocking_pool(&action).await)
     }
 
-    /// A failed sync leaves the action held, which its status reports.
-    async fn sync_action(&self, action: &Action, time_limit: Duration) -> Result<ActionStatus> {
+    /// A failed sync leaves the action held, which its status reports. [`is_action_answered`] describes `requires_upload`.
+    async fn sync_action(&self, action: &Action, time_limit: Duration, requires_upload: bool) -> Result<ActionStatus> {
         let deadline = Instant::now().checked_add(time_limit);
         let answer = async {
-            self.wait_for_answer(&action.request_id, deadline).await?;
+            self.wait_for_answer(&action.request_id, deadline, requires_upload).await?;
             tokio::time::sleep(DOWNLOAD_TIMEOUT).await;
             // An effect may have started or ended meanwhile.
-            self.wait_for_answer(&action.request_id, deadline).await
+            self.wait_for_answer(&action.request_id, deadline, requires_upload).await
         };
         let result = tokio::select! {
             biased;
@@ -337,7 +339,7 @@ impl Device {
         self.context.spawn_blocking(move |context| context.store.preview_action(&action, false)).await
     }
 
-    async fn wait_for_answer(&self, request_id: &str, deadline: Option<Instant>) -> Result<()> {
+    async fn wait_for_answer(&self, request_id: &str, deadline: Option<Instant>, requires_upload: bool) -> Result<()> {
         let mut poll_interval = tokio::time::interval_at(Instant::now() + ANSWER_POLL_INTERVAL, ANSWER_POLL_INTERVAL);
         poll_interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
@@ -346,8 +348,9 @@ impl Device {
             // The action's writes follow the download, so they cannot arrive in time if that does not.
             let is_download_late =
                 self.context.download_end_time.lock().zip(deadline).is_some_and(|(end, deadline)| end > deadline);
-            let check_answer =
-                move |context: &Context| is_action_answered(&context.store, &request_id, !is_download_late);
+            let check_answer = move |context: &Context| {
+                is_action_answered(&context.store, &request_id, !is_download_late, requires_upload)
+            };
             if self.context.spawn_blocking(check_answer).await? {
                 return Ok(());
             }
@@ -517,9 +520,10 @@ fn poll_send_deadline(store: &Store, request_id: &str) -> Result<bool> {
 
 /// Reports whether the cloud has this device's writes, and the gate has decided the action or holds it without a short
 /// deadline. The process then has any permit, and if `requires_writes`, the replica shows any writes of the action.
-/// A refusal at the action's send deadline counts at once.
-fn is_action_answered(store: &Store, request_id: &str, requires_writes: bool) -> Result<bool> {
-    if store.get_action_status(request_id).is_ok_and(|status| status.reason == Some(Reason::Unavailable)) {
+/// A refusal at the action's send deadline counts at once. Unless `requires_upload`, a decision needs no further upload.
+fn is_action_answered(store: &Store, request_id: &str, requires_writes: bool, requires_upload: bool) -> Result<bool> {
+    let status = store.get_action_status(request_id).ok();
+    if status.as_ref().is_some_and(|status| status.reason == Some(Reason::Unavailable)) {
         return Ok(true);
     }
     let is_answered = store.actions.lock().run_query(store, |step, entries| {
@@ -535,7 +539,8 @@ fn is_action_answered(store: &Store, request_id: &str, requires_writes: bool) ->
             }
         })
     })?;
-    Ok(is_answered && !store.has_unacknowledged_writes()?)
+    let is_decided = status.is_some_and(|status| status.state != ActionState::Held);
+    Ok(is_answered && ((is_decided && !requires_upload) || !store.has_unacknowledged_writes()?))
 }
 
 /// Runs `query`, which takes the actions' lock. A step holds that lock across a disk sync, so the

@@ -123,6 +123,25 @@ fn action_submit_returns_its_decision_while_a_download_fills_the_link() {
 }
 
 #[test]
+fn action_submit_returns_its_decision_before_the_import_that_it_has_overtaken() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    laptop.set_up_contracts();
+    let mut action = laptop.plan_booking("trip");
+    action.as_object_mut().unwrap().retain(|field, _| field != "executor" && field != "writes");
+
+    // The upload takes over a minute.
+    let targets = list_node_addresses(&fixture);
+    let proxy = Proxy::start(Behavior { targets, bytes_per_second: Some(20_000.0), ..Behavior::default() });
+    laptop.call(&["cloud", "set", &proxy.address]);
+    let _daemon = laptop.start_daemon(&[]);
+    laptop.call(&["sync"]);
+    (0..30).for_each(|index| put_random_value(&laptop, &format!("photo/{index}"), 50_000 + index));
+    assert_eq!(laptop.submit_action(&action, &["--timeout", "200"]).expect_json(0)["state"], "committed");
+    assert!(laptop.call(&["status"])["unsynced_writes"].as_u64() > Some(0));
+}
+
+#[test]
 #[ignore = "a measurement"]
 fn measure_slow_transfers() {
     let fixture = Fixture::start();

@@ -4,7 +4,7 @@ use homestate::{
     Write,
     action::{ActionState, ActionWrite},
 };
-use homestate_core::view::ItemView;
+use homestate_core::{contract::Request, view::ItemView};
 
 use super::{timed::*, *};
 
@@ -124,4 +124,48 @@ fn overtaking_action_is_refused_for_a_write_that_it_has_not_seen() {
         timed.run_until(|timed| timed.world.get_status(LAPTOP, "trip").state != ActionState::Held);
         assert_refused(&timed.world.get_status(LAPTOP, "trip"), Reason::StaleRead);
     }
+}
+
+#[test]
+fn overtaking_action_follows_a_pending_delete_of_its_grant() {
+    // With `is_policy_known` false, only the gate knows that the kind has a grant.
+    for is_policy_known in [true, false] {
+        let mut world = World::create_with_shares([300, 0, 0]);
+        world.get_store(LAPTOP).put("grant/travel", "yes").unwrap();
+        world.sync_all();
+        let policy = r#"{"kinds": {"*": {"grant": "grant/travel"}}}"#;
+        if is_policy_known {
+            world.set_policy(policy);
+        }
+        let mut timed = TimedWorld::new(world);
+        timed.connect(LAPTOP, HUB_LINK);
+        timed.run_for(500);
+        import_items(&mut timed, 100);
+        timed.world.get_store(LAPTOP).delete("grant/travel").unwrap();
+        timed.run_for(100);
+        let action = build_planned_booking(&timed, LAPTOP, "trip", "rule/");
+        timed.world.get_store(LAPTOP).submit_action(action).unwrap();
+        timed.wake_devices();
+        if !is_policy_known {
+            timed.world.send_request(Request::SetPolicy(serde_json::from_str(policy).unwrap())).unwrap();
+        }
+        timed.run_until(|timed| timed.world.get_status(LAPTOP, "trip").state != ActionState::Held);
+        assert_refused(&timed.world.get_status(LAPTOP, "trip"), Reason::NoGrant);
+    }
+}
+
+#[test]
+fn action_that_is_cancelled_before_it_can_overtake_does_not_commit() {
+    let mut timed = start_import([HUB_LINK; 2], 100);
+    timed.world.get_store(LAPTOP).put("rule/meal", "vegan").unwrap();
+    import_items(&mut timed, 100);
+    let action = build_planned_booking(&timed, LAPTOP, "trip", "rule/");
+    timed.world.get_store(LAPTOP).submit_action(action).unwrap();
+    timed.wake_devices();
+    timed.run_for(100);
+    timed.world.get_store(LAPTOP).cancel_action("trip").unwrap();
+    timed.wake_devices();
+    timed.run_until(|timed| timed.world.get_status(LAPTOP, "trip").state != ActionState::Held);
+    assert_refused(&timed.world.get_status(LAPTOP, "trip"), Reason::Cancelled);
+    assert_eq!(timed.world.get_budget().spent, 0);
 }

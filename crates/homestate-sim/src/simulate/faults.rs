@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use homestate::{DeviceId, action::PeriodLength};
-use homestate_core::membership;
+use homestate_core::{membership, view::ItemView as _};
 use rand::Rng as _;
 
 use super::{
@@ -37,7 +37,38 @@ impl Household {
             let index = self.random.random_range(0..self.devices.len());
             self.inject_fault(cloud, index)?;
         }
+        if cloud.settings.max_batch_bytes < usize::MAX && self.random.random_bool(0.2) {
+            self.start_compacted_catch_up(cloud)?;
+        }
         Ok(())
+    }
+
+    /// Compacts a device that has pending writes, and connects it to a peer whose log is behind. Only such a catch-up
+    /// sends its required writes in parts, and random faults rarely combine to one.
+    fn start_compacted_catch_up(&mut self, cloud: &Cloud) -> Result<()> {
+        let indexes = [(); 2].map(|()| self.random.random_range(0..self.devices.len()));
+        let [sender, receiver] = indexes.map(|index| &self.devices[index]);
+        let is_between = |connection: &Connection| indexes.iter().all(|&index| connection.involves_device(index));
+        if sender.get_id() == receiver.get_id()
+            || [sender, receiver].iter().any(|device| !device.has_peer_link || device.store.is_repairing())
+            || self.connections.iter().any(is_between)
+        {
+            return Ok(());
+        }
+        let [sent, received] = [sender, receiver].map(|device| device.store.read(|view| Ok(view.get_knowledge()?)));
+        let (sent, received) = (sent?, received?);
+        if sent.cursor.position > received.cursor.position && !received.unpositioned.contains_all(&sent.unpositioned) {
+            sender.store.compact()?;
+            self.devices[indexes[0]].revision += 1;
+            self.connect_peers(cloud, indexes[0], indexes[1]);
+        }
+        Ok(())
+    }
+
+    fn connect_peers(&mut self, cloud: &Cloud, index: usize, other: usize) {
+        let mut connection = Connection::to_peer(index, other, &self.devices, cloud.now_ms);
+        connection.request_sync(&mut self.history);
+        self.connections.push(connection);
     }
 
     /// Runs at most one operation of a device, and one of the cloud service.
@@ -117,9 +148,7 @@ impl Household {
                 self.close_connections(|connection| {
                     connection.involves_device(index) && connection.involves_device(other)
                 });
-                let mut connection = Connection::to_peer(index, other, &self.devices, cloud.now_ms);
-                connection.request_sync(&mut self.history);
-                self.connections.push(connection);
+                self.connect_peers(cloud, index, other);
             }
             9 | 10 => self.connections.iter_mut().for_each(|connection| connection.request_sync(&mut self.history)),
             12 => {

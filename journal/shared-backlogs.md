@@ -87,12 +87,11 @@ spend then overtook the release that it needed.
 - Saving a transaction holds the store's lock, about 25 ms for 1,000 items, and an action takes that lock about six times.
 - Requests leave in order, so an action that cannot overtake holds back later ones.
 
-### The checker does not know of overtaking
+### Overtaking and the checker
 
-`start_transaction` in its `knowledge.rs` gives a gated commit its submitter's whole past, and the cloud then counts as having that. So it
-can report P2 for a replica that lacks an overtaken write. Seed 560878 with `--max-batch-bytes 1` did so in a build shortly before 61ce7ac9: an action without reads or writes overtook
-a put, and another device read the log before that put's position. It was the only such finding among 1,500 seeds with 718 overtaking actions. A commit
-without writes should pass on only its submitter's writes under its reads. That is not built.
+The checker took a commit to deliver its submitter's whole past, and so reported P2 for a replica that lacked an overtaken write: seed 61 with
+`--max-round-bytes 1 --max-batch-bytes 1`. No promise was broken, because the action had no writes and had not read that key.
+[The review](replaced-tests/round-trips.md) has the new rule.
 
 ## The other workloads
 

@@ -3,12 +3,12 @@
 //! An operation takes its replica's clock when it starts and extends that clock when it ends.
 //! Every clock is causally closed: with a transaction it contains that transaction's past.
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::clock::{Clock, Dot};
 use crate::connectivity::NEVER;
-use crate::history::{DeviceIndex, Operation, Replica, SyncDirection, Version};
-use crate::household::{Author, GATE, Household, Status, Transaction};
+use crate::history::{ActionId, DeviceIndex, Operation, Replica, SyncDirection, Version};
+use crate::household::{ActionRecord, Author, GATE, Household, Status, Transaction};
 
 pub struct Chain {
     pub author: Author,
@@ -67,6 +67,12 @@ struct Derivation<'a> {
     recovered: Clock,
     /// Every known version with its transaction, sorted.
     versions: Vec<(Version, usize)>,
+    /// The key of every write with its transaction, sorted.
+    written_keys: Vec<(usize, usize)>,
+    /// The actions of a group, and those with a dependency.
+    related_actions: FxHashSet<ActionId>,
+    /// By transaction of an action that may overtake its submitter's writes: the part of its past that the gate must have had.
+    overtaking_pasts: FxHashMap<usize, Clock>,
 }
 
 impl Knowledge {
@@ -75,6 +81,13 @@ impl Knowledge {
         let mut versions: Vec<_> =
             household.writes.iter().filter_map(|write| Some((write.version?, write.transaction))).collect();
         versions.sort_unstable();
+        let mut written_keys = Vec::from_iter(household.writes.iter().map(|write| (write.key, write.transaction)));
+        written_keys.sort_unstable();
+        let related_actions = household.events.iter().flat_map(|event| match &event.operation {
+            Operation::Group { actions } => &actions[..],
+            Operation::DependsOn { action, .. } => std::slice::from_ref(action),
+            _ => &[],
+        });
         let mut derivation = Derivation {
             household,
             knowledge: Self {
@@ -94,6 +107,9 @@ impl Knowledge {
             cloud_backups: FxHashMap::default(),
             recovered: Clock::default(),
             versions,
+            written_keys,
+            related_actions: related_actions.copied().collect(),
+            overtaking_pasts: FxHashMap::default(),
         };
         for (_, step) in list_steps(household) {
             derivation.apply_step(step);
@@ -247,7 +263,7 @@ impl Derivation<'_> {
         }
         let household = self.household;
         let transaction = &household.transactions[index];
-        // The gate decides an action only after it has received the submitter's whole backlog. A
+        // The gate's decision accounts for the submitter's whole backlog, even if the action overtakes a part of it. A
         // restored backup or a copy that sends the action lacks any part of it that followed.
         let record = transaction.action.map(|action| &household.actions[action]);
         let backup = self.device_backups.get(&transaction.client);
@@ -263,19 +279,21 @@ impl Derivation<'_> {
             None if transaction.client == Replica::Cloud => Clock::default(),
             None => self.get_clock(transaction.client),
         };
+        let mut gate_past = Clock::default();
         if transaction.author == GATE {
             // A commit can outlive the lost writes that preceded it, or be decided again without them.
             let backup =
                 household.find_lost_interval(transaction).and_then(|interval| self.cloud_backups.get(&interval));
-            past.merge(&backup.cloned().unwrap_or_else(|| self.get_clock(Replica::Cloud)));
+            gate_past.merge(&backup.cloned().unwrap_or_else(|| self.get_clock(Replica::Cloud)));
             // The gate decides nothing before it has recovered, but it may accept the cloud service's writes.
             if transaction.action.is_some() && !household.may_use_old_cloud(transaction) {
-                past.merge(&self.recovered);
+                gate_past.merge(&self.recovered);
             }
         }
         if let Some(clock) = transaction.action.and_then(|action| self.fresh_clocks.get(&action)) {
-            past.merge(clock);
+            gate_past.merge(clock);
         }
+        past.merge(&gate_past);
         let replaced_reads = household.writes[transaction.writes.clone()].iter().filter_map(|write| write.read);
         let declared_reads = transaction.action.iter().flat_map(|&action| &household.actions[action].reads);
         for read in replaced_reads.chain(declared_reads.copied()) {
@@ -286,7 +304,31 @@ impl Derivation<'_> {
             self.knowledge.dots[index] = Some(self.extend_chain(transaction.author, &past));
             self.knowledge.causal_order.push(index);
         }
+        if let Some(record) = record.filter(|record| self.may_overtake(record)) {
+            for keys in record.reads.iter().map(|&read| &household.reads[read].keys) {
+                let [start, end] =
+                    [keys.start, keys.end].map(|end| self.written_keys.partition_point(|(key, _)| *key < end));
+                for &(_, writer) in &self.written_keys[start..end] {
+                    if self.knowledge.dots[writer].is_some_and(|dot| past.contains(dot)) {
+                        self.knowledge.add_transaction(&mut gate_past, writer);
+                    }
+                }
+            }
+            self.overtaking_pasts.insert(index, gate_past);
+        }
         self.knowledge.pasts[index] = past;
+    }
+
+    /// Returns true if `record` may reach the gate ahead of its device's writes that follow the last one under its reads.
+    /// An action that was submitted without a link follows the backlog of a later session.
+    fn may_overtake(&self, record: &ActionRecord) -> bool {
+        let (action, transaction) = (record.action, &self.household.transactions[record.transaction]);
+        transaction.author == GATE
+            && transaction.client != Replica::Cloud
+            && transaction.start_ns == record.submitted_ns
+            && action.writes.is_empty()
+            && action.idempotency_key.is_none()
+            && !self.related_actions.contains(&action.id)
     }
 
     fn end_transaction(&mut self, index: usize) {
@@ -299,7 +341,7 @@ impl Derivation<'_> {
             self.household.lost_intervals_ns.iter().any(spans_restore) || self.household.may_use_old_cloud(transaction);
         if replica != Replica::Cloud || !may_be_elsewhere {
             let clock = self.replicas.entry(replica).or_default();
-            clock.merge(&self.knowledge.pasts[index]);
+            clock.merge(self.overtaking_pasts.get(&index).unwrap_or(&self.knowledge.pasts[index]));
             self.knowledge.add_transaction(clock, index);
         }
     }

@@ -39,7 +39,11 @@ pub fn check_reads(registers: &Registers, report: &mut Report) {
                 let is_repeated = |write: &&usize| {
                     household.repetitions.iter_other_attempts(**write).any(|other| item.writes.contains(&other))
                 };
-                let is_marker = |write| household.may_purge && household.losses.may_replace_marker(write, time_ns);
+                let is_held = |write: usize| {
+                    registers.knowledge.dots[household.writes[write].transaction].is_some_and(|dot| held.contains(dot))
+                };
+                let is_marker =
+                    |write| household.may_purge && household.losses.may_replace_marker(write, time_ns, is_held);
                 if let Some(&write) = item.writes.iter().filter(|&&write| !is_marker(write)).find(is_superseded) {
                     add_finding("shows the superseded", write);
                 } else if let Some(&write) = item.writes.iter().find(is_repeated) {

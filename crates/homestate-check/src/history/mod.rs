@@ -167,9 +167,10 @@ pub enum Operation {
     NotBefore { action: ActionId },
     /// The last [`Operation::CloudRestored`] lacked the archive's end, so it may have lost what the cloud service had saved.
     ArchiveGap,
-    /// A log that a restore has replaced purged the delete `version`, and no write names it as superseded. A later repair or
-    /// [`Operation::ArchiveGap`] may lose that purge, and the delete then stands in for the marker that flags a later put.
-    PurgeLost { version: Version },
+    /// A log that a restore has replaced purged the delete `version`, which only `overwrites` name as superseded. A later
+    /// repair or [`Operation::ArchiveGap`] may lose that purge, and the delete then stands in for the marker that flags a
+    /// later put.
+    PurgeLost { version: Version, overwrites: Vec<Version> },
     /// The store `device` ran one [`Operation::Effect`] of `action`.
     EffectRunner { action: ActionId, device: DeviceIndex },
     /// The hold of each restore between the two times awaited the leaf `device`, which reports only its own writes.

@@ -37,8 +37,9 @@ pub struct Losses {
     returned_writes: FxHashMap<usize, Vec<usize>>,
     /// Each repaired store, with the time of the damage and whether it lost a write.
     repairs: Vec<(Replica, u64, bool)>,
-    /// By delete of [`Operation::PurgeLost`]: the time of the first damage or gap that follows it.
-    purge_loss_times_ns: FxHashMap<usize, u64>,
+    /// By delete of [`Operation::PurgeLost`]: the time of the first damage or gap that follows it, and the writes that
+    /// may name it as superseded.
+    purge_losses: FxHashMap<usize, (u64, Vec<usize>)>,
 }
 
 impl Losses {
@@ -48,8 +49,10 @@ impl Losses {
             if let Operation::DeviceRepaired { device, lost } = &event.operation {
                 losses.add_repair(household, Replica::Device(*device), lost, event);
                 losses.repairs.push((Replica::Device(*device), event.start_ns, !lost.is_empty()));
-            } else if let Operation::PurgeLost { version } = event.operation {
-                losses.purge_loss_times_ns.extend(find_purge_loss(household, version));
+            } else if let Operation::PurgeLost { version, overwrites } = &event.operation
+                && let Some((delete, loss_ns)) = find_purge_loss(household, *version)
+            {
+                losses.purge_losses.insert(delete, (loss_ns, list_overwrites(household, delete, overwrites)));
             }
         }
         losses.add_lost_writes(household);
@@ -145,8 +148,10 @@ impl Losses {
     }
 
     /// Returns true if the purged delete `write` may be shown at `time_ns` in place of a marker.
-    pub fn may_replace_marker(&self, write: usize, time_ns: u64) -> bool {
-        self.purge_loss_times_ns.get(&write).is_some_and(|&loss_ns| loss_ns <= time_ns)
+    /// `is_held` must be false for each write that names it as superseded.
+    pub fn may_replace_marker(&self, write: usize, time_ns: u64, is_held: impl Fn(usize) -> bool) -> bool {
+        let Some((loss_ns, overwrites)) = self.purge_losses.get(&write) else { return false };
+        *loss_ns <= time_ns && !overwrites.iter().copied().any(is_held)
     }
 
     pub fn iter_rewritten(&self) -> impl Iterator<Item = usize> {
@@ -251,4 +256,20 @@ fn find_purge_loss(household: &Household, version: Version) -> Option<(usize, u6
             && household.get_transaction(index).start_ns < event.start_ns
     };
     Some((index, household.events.iter().filter(is_later_loss).map(|event| event.start_ns).min()?))
+}
+
+/// Lists the writes to the key of `delete` that may have one of `versions`. The history omits the versions of some writes,
+/// and the earlier versions of a write that the gate has applied twice.
+fn list_overwrites(household: &Household, delete: usize, versions: &[Version]) -> Vec<usize> {
+    let writes = &household.writes;
+    let candidates = (0..writes.len()).filter(|&write| writes[write].key == writes[delete].key);
+    let has_unknown_version =
+        versions.iter().any(|&version| candidates.clone().all(|write| writes[write].version != Some(version)));
+    let may_have_version = |&write: &usize| {
+        let (version, author) = (writes[write].version, household.get_transaction(write).author);
+        version.is_some_and(|version| versions.contains(&version))
+            || has_unknown_version
+                && (version.is_none() || matches!(author, Author::Replica(Replica::Cloud) | Author::DeviceOrGate))
+    };
+    candidates.filter(may_have_version).collect()
 }

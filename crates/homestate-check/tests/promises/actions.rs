@@ -378,3 +378,48 @@ fn local_action_that_reads_its_key_supersedes_only_its_own_stores_earlier_action
         assert_eq!(scenario.check_complete(), expected, "{device}, {has_token}, {is_held}");
     }
 }
+
+/// The laptop saves a note, a rule and another note, and commits an action that has read the rule. The phone then
+/// synchronizes, and has the first `shown_count` of those writes.
+fn check_overtaken_writes(change: fn(Action) -> Action, is_online: bool, shown_count: usize) -> Vec<Category> {
+    let mut scenario = Scenario::new();
+    scenario.set_online(LAPTOP, is_online);
+    let writes = ["a/note", "b/rule", "c/note"].map(|key| scenario.put(LAPTOP, key, None));
+    let read = scenario.list(LAPTOP, "b/", &[&writes[1]]);
+    let action = scenario.run_action(change(build_action(LAPTOP, &[read])), Held);
+    scenario.set_online(LAPTOP, true);
+    scenario.reply(action, Committed);
+    scenario.sync(&[PHONE]);
+    for (index, write) in writes.iter().enumerate() {
+        scenario.get(PHONE, &write.key, &[write][..usize::from(index < shown_count)]);
+    }
+    scenario.check()
+}
+
+#[test]
+fn only_a_live_action_without_writes_or_a_key_may_overtake_and_only_writes_after_its_reads() {
+    assert_eq!([3, 2].map(|count| check_overtaken_writes(|action| action, true, count)), [[]; 2]);
+    assert_eq!([1, 0].map(|count| check_overtaken_writes(|action| action, true, count)), [[P2]; 2]);
+    let add_key = |action| Action { idempotency_key: Some(1), ..action };
+    let add_write = |action| Action {
+        writes: vec![Write { key: "trip".into(), value: Some(1), version: None, replaces: None }],
+        ..action
+    };
+    for (shown_count, expected) in [(3, vec![]), (2, vec![P2])] {
+        assert_eq!(check_overtaken_writes(|action| action, false, shown_count), expected);
+        assert_eq!(check_overtaken_writes(add_key, true, shown_count), expected);
+        assert_eq!(check_overtaken_writes(add_write, true, shown_count), expected);
+    }
+}
+
+#[test]
+fn live_action_must_not_overtake_a_write_under_its_reads() {
+    let run = |key: &str| {
+        let mut scenario = Scenario::new();
+        let read = scenario.list(LAPTOP, "rule/", &[]);
+        scenario.put(LAPTOP, key, None);
+        scenario.run_action(build_action(LAPTOP, &[read]), Committed);
+        scenario.check()
+    };
+    assert_eq!((run("note"), run("rule/no-red-eye")), (vec![], vec![P3]));
+}

@@ -240,7 +240,7 @@ fn superseded_delete_may_stand_in_for_a_marker_only_after_a_lost_purge_and_a_rep
         let read = scenario.get(LAPTOP, "a", &[&old][..usize::from(!is_delete)]);
         let new = scenario.put(LAPTOP, "a", Some(read));
         if is_purge_lost {
-            scenario.record(Operation::PurgeLost { version: old.version });
+            scenario.record(Operation::PurgeLost { version: old.version, overwrites: Vec::new() });
         }
         if is_repaired {
             record_repair(&mut scenario, LAPTOP, &[]);
@@ -252,4 +252,23 @@ fn superseded_delete_may_stand_in_for_a_marker_only_after_a_lost_purge_and_a_rep
     for findings in [run(false, true, true), run(true, false, true), run(true, true, false)] {
         assert_eq!(findings, [P2]);
     }
+}
+
+#[test]
+fn purged_delete_may_stand_in_for_a_marker_only_until_its_reader_holds_an_overwrite() {
+    let run = |is_named_by_first_put: bool| {
+        let mut scenario = Scenario::new();
+        scenario.record(Operation::TombstoneRetention { count: 0 });
+        scenario.delete(LAPTOP, "b", None);
+        let old = scenario.delete(LAPTOP, "a", None);
+        let read = scenario.get(LAPTOP, "a", &[]);
+        let first = scenario.put(LAPTOP, "a", Some(read));
+        record_repair(&mut scenario, LAPTOP, &[]);
+        let read = scenario.get(LAPTOP, "a", &[&old, &first]);
+        let second = scenario.put(LAPTOP, "a", Some(read));
+        let overwrite = if is_named_by_first_put { first } else { second };
+        scenario.record(Operation::PurgeLost { version: old.version, overwrites: vec![overwrite.version] });
+        scenario.check()
+    };
+    assert_eq!((run(false), run(true)), (vec![], vec![P2]));
 }

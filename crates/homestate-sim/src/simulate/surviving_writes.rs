@@ -128,8 +128,10 @@ pub struct LoggedWrites {
     current: BTreeMap<Version, Content>,
     pub missing: BTreeMap<Version, Content>,
     superseded: BTreeSet<Version>,
-    /// Those of `superseded` that a put or a delete names.
-    overwritten: BTreeSet<Version>,
+    /// Those of `superseded` that a `Retire` names.
+    retired: BTreeSet<Version>,
+    /// By version of `superseded`: the puts and deletes that name it.
+    overwrites: BTreeMap<Version, BTreeSet<Version>>,
     /// Of any log.
     copies: BTreeMap<Version, Identity>,
     /// Of any log, at any time.
@@ -183,7 +185,13 @@ impl LoggedWrites {
                     {
                         self.copies.insert(header.version, (build_content(&header, value), header.timestamp_ms));
                     }
-                    self.overwritten.extend(header.supersedes.iter().filter(|_| header.operation != Operation::Retire));
+                    for &version in header.supersedes.iter() {
+                        if header.operation == Operation::Retire {
+                            self.retired.insert(version);
+                        } else {
+                            self.overwrites.entry(version).or_default().insert(header.version);
+                        }
+                    }
                     self.superseded.extend(header.supersedes);
                 } else if header.key.starts_with(SKIPPED_PREFIX) && header.operation == Operation::Put {
                     let (actor, sequences): (ActorId, Bytes) = decode_value(value)?;
@@ -196,14 +204,14 @@ impl LoggedWrites {
         Ok(writes)
     }
 
-    /// Returns the deletes that a replaced log has retired, and that no write of any log overwrites.
-    fn list_lost_purges(&self, cloud: &Cloud, household: HouseholdId) -> Result<BTreeSet<Version>> {
+    /// Returns the deletes that a replaced log has retired.
+    fn list_lost_purges(cloud: &Cloud, household: HouseholdId) -> Result<BTreeSet<Version>> {
         let (mut replaced, mut versions) = (Self::default(), BTreeSet::new());
         for logs in cloud.iter_replaced_logs() {
             let writes = replaced.read_log(logs, household)?.into_iter();
             versions.extend(writes.filter(|(_, (.., value))| value.is_none()).map(|(version, _)| version));
         }
-        Ok(&(&versions & &replaced.superseded) - &self.overwritten)
+        Ok(&versions & &replaced.retired)
     }
 
     fn has_other_version(&self, version: Version, content: &Content) -> bool {
@@ -242,8 +250,16 @@ impl Household {
         let logged = LoggedWrites::read(cloud, self.id)?;
         self.history.original_versions = logged.find_originals(&self.damaged_writes.list_copyable(cloud, self.id));
         self.history.logged_versions = BTreeSet::from_iter(logged.current.keys().copied().map(convert_version));
-        for version in logged.list_lost_purges(cloud, self.id)?.into_iter().map(convert_version) {
-            self.history.record(history::Operation::PurgeLost { version });
+        for version in LoggedWrites::list_lost_purges(cloud, self.id)? {
+            let (original_versions, rewritten_versions) =
+                (&self.history.original_versions, &self.history.rewritten_versions);
+            let find_earlier =
+                |version: &_| original_versions.get(version).or(rewritten_versions.get(version)).copied();
+            let overwrites = logged.overwrites.get(&version).into_iter().flatten();
+            let overwrites = overwrites
+                .filter_map(|&last| std::iter::successors(Some(convert_version(last)), find_earlier).last())
+                .collect();
+            self.history.record(history::Operation::PurgeLost { version: convert_version(version), overwrites });
         }
         Ok(())
     }

@@ -54,8 +54,71 @@ Writes were lost only with their only copy: in a store that was rolled back, dam
 
 The work on outages also found [two sequences](witnesses.md) that stall in 0.4.0 and did not in 0.3.0. Neither lost a write.
 
-## Not covered
+## Not covered by these runs
 
 Power loss with unsynced writes, wrong clocks, S3, MCP, the bindings, upgraded data, `--new-lineage`, `--accept-loss`, a restore of a guard's files, and the 409 of a write without a token: the recorder passes `overwrite`.
 
 [`regression-scripts-0.4.0.patch`](regression-scripts-0.4.0.patch) adapts the recorder and the regression scripts of 0.3.0 to the upgrade steps of 0.4.0.
+
+## After the changes to the data path
+
+A second audit covered the lazy cycle, small tails in memory, shared event records, adaptive timeouts, padded appends and the
+caches. It ran on one machine at load averages of 90 to 240, with three builds: a release build based on d280ea9c (R), and
+development builds of ed0a69d8 (D1) and 738f10ad (D2). **No run lost data or gave a wrong answer.**
+
+### The recorder
+
+| Seed | Build | Nodes | Seconds | Reads | Item writes | Actions | Faults | Findings |
+|---|---|---|---|---|---|---|---|---|
+| 101 | R | 3 | 150 | 9,350 | 90,376 | 5,097 | 364 | None |
+| 102 | D1 | 5 | 170 | 12,672 | 252,842 | 7,155 | 547 | None |
+| 103 | D2 | 3 | 170 | 13,451 | 258,681 | 7,435 | 391 | None |
+
+### Many households
+
+The recorder has too few households for a long checkpoint interval. A second script, which is not in this repository, ran 220
+clients of the service API on four nodes. They wrote, read, and submitted actions on current and stale reads. It checked:
+
+- every read and decision against the acknowledged writes, and every household after a final SIGKILL of all nodes;
+- that the event feed has every decision in order and no reset, for a live consumer and for replays from the first cursor;
+- `verify-backup` and, except with 24,000 households, every household and the feed on other leaders, and every household after a restore onto empty disks.
+
+| Build | Households | Entries a second | Oldest checkpoint at a fault | Puts | Decisions | Faults under load |
+|---|---|---|---|---|---|---|
+| R | 4,000 | 410 to 900 | 20 s | 59,509 | 42,297 | All nodes killed, `move-shard`, empty and old disks, a pause, backups |
+| R | 24,000 | 230 to 920 | 150 s | 98,263 | 70,418 | All nodes killed, the first backup |
+| R | 2,000 | 810 to 1,500 | 62 s | 62,641 | 44,564 | Damaged event segments and households on the leader, `erase` with `wait`, a backup, all nodes killed |
+| D2 | 3,000 | 400 to 1,140 | 38 s | 77,376 | 55,444 | Those of the first row, and `erase` with `wait` |
+
+A rate counts the acknowledged puts and decisions of the 6 s before a fault. After each of six erasures no node's file had the
+key or the value in plain bytes. In the third run, 15 requests got status 500, the answer for a storage failure: the three whose
+errors were printed named a damaged file. As a control, a rollback of all disks at once failed the checks of reads, decisions,
+final states and the feed.
+
+### Power loss
+
+Three fleet runs used the links and actions of `outage-restart` on three servers for 110 s. Each cut the power of all servers two or three times
+and of one server once, and replaced one. The last two had values of up to 30 KB and returning households with large backlogs, so that
+unsynced appends lay between checkpoints. The history checker had no finding.
+
+| Server build | Households | Archive | Writes, with the setup's | Discarded at power losses |
+|---|---|---|---|---|
+| R | 2,140 | Yes | 275,425 | 4.6 MB |
+| R | 2,340 | No | 304,162 | 147 MB |
+| D2 | 1,540 | Yes | 223,557 | 374 MB |
+
+### Certificates and earlier releases
+
+| Check | Build | Result |
+|---|---|---|
+| Four devices sync through every node. Two are removed, and the issuer is replaced | R | The removed ones are refused, one before and one after the replacement, and their writes never arrive. A listed one syncs through every node |
+| The regression scripts of `upgrade/`, two of migrations and two of revoked credentials | D1 | All 11 pass |
+| The scripts of `tests/known_bugs` that run an earlier release | D1 | Ten pass. `export-refused-after-old-leader-change` shows its known issue |
+| 0.1.0, 0.2.0 or 0.3.0 writes 800 items, a conflict, a delete, an unsent write and two actions, and is killed. Then an upgrade, another kill and a restore | R | The cloud, both devices and a new one have everything after each step |
+
+In one of four runs from 0.3.0, `cluster up` was not ready within 30 s after the second kill. Its output was not kept, so the cause is unknown.
+
+### Not covered
+
+A checkpoint interval of the full 4 minutes, which needs 48,000 changed households on a node; a full 256 MiB of retained tails; the event
+feed across a power loss; more than 1,500 entries a second; the day's change of an event segment; and long round trips between nodes.

@@ -14,6 +14,14 @@ brings erased values back.
 **A job blocks the household.** Its rounds evaluate no message and send no log, so a large erasure is atomic for devices, and
 a new leader continues it from the log. A request has an id, so a late copy erases nothing.
 
+**A private item, not the record, shows that a request is complete.** In seeds 2440001926 and 2440003538 (`--add-kinds
+leaves,family,scopes,erasure,ledger`) a restore lost an erasure that had not returned. A damaged store reported its record, and had lost the
+retirement of a value. The repeated request found the record and succeeded, and the value stayed on every replica. No report can
+bring a private item, so such a request now runs its job again. That second run also removes the puts that arrived after the first.
+Running the job for every repetition would remove concurrent puts without any restore, because each request is repeated until it succeeds.
+**Not fixed:** if no request is repeated, because its client has ended or a gap of the archive has lost a confirmed erasure, the value stays. A report
+cannot run the job, since the record has neither the prefix nor the versions that it covered. A version vector in the record would allow that.
+
 **A concurrent put survives.** The alternative loses a write that its author saved without knowing of the erasure. In a deleted
 scope it has nowhere to stay, so the cloud retires it and notes its sequence, and its device keeps a decoded copy.
 

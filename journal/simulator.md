@@ -369,7 +369,7 @@ Release builds of ed0a69d8 with the narrowed checks of leaves, except for the 97
 | Seeds | At fault | Cause |
 |---|---|---|
 | 2450001740, 2440003114, 2440003212 | Product | Reverting a removed device's report kept `contested` and dropped its `changes`. Fixed by d4dc2aad |
-| 2440001926, 2440003538 | Product, **open** | A restore lost an erasure. A damaged store reported the erasure's record, and had lost its retirement of a value. The repeated request succeeds because of the record, and the erased value stays on every replica. After a report only the deletions of scopes run again |
+| 2440001926, 2440003538 | Product | A restore lost an erasure. A damaged store reported the erasure's record, and had lost its retirement of a value. The repeated request succeeded because of the record. It now [runs again](erasure.md). **Open:** without a repeated request the value stays |
 | 2440003697 | Product, **open** | After an override the gate applied a dependency's write again, and the original returned and made the dependent `stale_read`. [Seed 2340001384](family.md) leaves that case |
 | 2440003651, 2440003812 | Unknown, **open** | After damage and a restore, a leaf's held action asks for its resubmission. Its repair reported lost writes and no lost local record, and the simulator requires a reported document |
 

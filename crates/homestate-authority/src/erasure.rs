@@ -61,6 +61,13 @@ impl Jobs {
     }
 }
 
+/// Returns the key of the private item which shows that this log has run the job of `record_key` to its end.
+///
+/// The record does not show that: after a restore, a damaged store may report it without the job's retirements.
+fn build_completion_key(record_key: &str) -> String {
+    format!("{}{}", SystemKey::ErasureJobs.get_prefix(), record_key.trim_start_matches(RECORD_PREFIX))
+}
+
 /// What an authority keeps of its household's erasures between rounds.
 #[derive(Debug, Default)]
 pub(super) struct ErasureState {
@@ -176,7 +183,7 @@ impl Evaluator<'_> {
         match request {
             Request::Erase { id, prefix } => {
                 let name = format!("{id:016x}");
-                if !overlay.get_item(&format!("{RECORD_PREFIX}{name}"))?.is_absent() {
+                if !overlay.get_item(&build_completion_key(&format!("{RECORD_PREFIX}{name}")))?.is_absent() {
                     return Ok(Response::Erased);
                 }
                 contract::check_erasure_permission(overlay, principal, &prefix)?;
@@ -237,6 +244,10 @@ impl Evaluator<'_> {
         jobs.store(&mut self.overlay)?;
         if let Some(record_key) = &job.record_key {
             self.log_record(record_key, &job.prefix)?;
+            if !job.deletes_scope {
+                let value = system::encode_value(&true)?;
+                self.overlay.replace_authority_only_item(&build_completion_key(record_key), Some(value))?;
+            }
         }
         if job.has_changes || job.record_key.is_some() {
             self.household.erasure.raise_horizon(&mut self.overlay, 0)?;

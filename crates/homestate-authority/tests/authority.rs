@@ -6,12 +6,14 @@ use homestate_authority::{Authority, Round, SessionId};
 use homestate_core::{
     ActorId, Cursor, DeviceId, EpochId, Error, Knowledge, Principal, Result, Role, Version,
     batch::{BatchBuilder, Operation, WriteHeader},
+    erasure::{self, Erasure},
     item::{CausalContext, Item, PreparedWrite},
     log::LogSource,
     membership,
     memory_log::MemoryLog,
-    request::Request,
-    system::is_system_key,
+    record::{Append, Positions, Record},
+    request::{Request, Response},
+    system::{encode_value, is_system_key},
     token::{ReadSet, ReadToken, SelectorSet},
     view::ItemView,
     wire::{CloseReason, Hello, Message, Writes},
@@ -495,4 +497,71 @@ fn values_of_a_round_are_compressed_from_1536_bytes() {
         assert_eq!(values.get_raw_length() as usize, value_bytes);
         assert_eq!(values.get_stored_bytes().len() < value_bytes, expects_compression);
     }
+}
+
+impl Cloud {
+    fn request_erasure(&mut self, id: u64, prefix: &str) -> erasure::Response {
+        let request = Request::Erasure(erasure::Request::Erase { id, prefix: prefix.to_owned() });
+        let replies = self.exchange_messages(OPERATOR, [Message::Request { id: 1, request }]);
+        match &replies[..] {
+            [Message::Response { result: Ok(Response::Erasure(response)), .. }] => response.clone(),
+            _ => panic!("expected one response to erasure {id}, received {replies:?}"),
+        }
+    }
+
+    /// Appends the horizon and the record of erasure `id` without its retirements, as the report of a damaged store may.
+    fn append_erasure_record(&mut self, id: u64, prefix: &str) {
+        let (salt, mut builder) = (7_u64, BatchBuilder::default());
+        let items = [
+            (format!("{}{id:016x}", erasure::RECORD_PREFIX), encode_value(&Erasure::new(salt, prefix))),
+            (erasure::HORIZON_KEY.to_owned(), encode_value(&salt)),
+        ];
+        for (sequence, (key, value)) in (1..).zip(items) {
+            let header = WriteHeader {
+                version: Version { actor: ActorId::for_authority(EpochId(76), DeviceId::CLOUD), sequence },
+                device: DeviceId::CLOUD,
+                operation: Operation::Put,
+                key: &key,
+                supersedes: Default::default(),
+                read_position: 0,
+                timestamp_ms: 0,
+                ends_transaction: true,
+            };
+            builder.push(&header, &value.unwrap());
+        }
+        let (head, batch) = (self.log.get_head().unwrap(), builder.finish());
+        let positions = Positions::new_contiguous(head.position + 1, batch.get_write_count());
+        assert!(self.log.apply(&Append { epoch: EpochId(77), records: vec![Record { positions, batch }] }).unwrap());
+        self.replace_authority(EpochId(78));
+    }
+
+    fn replace_authority(&mut self, epoch: EpochId) {
+        self.authority = Authority::new(epoch);
+        self.authority.open_session(OPERATOR, Principal::for_cloud(Role::Owner));
+    }
+}
+
+#[test]
+fn repeated_erasure_retires_the_versions_that_its_reported_record_left_live() {
+    let mut cloud = Cloud::new();
+    cloud.upload(PHONE, &[build_put(PHONE, 1, "health/pulse"), build_put(PHONE, 2, "rule")]);
+    cloud.append_erasure_record(5, "health/");
+    assert_eq!(cloud.request_erasure(5, "health/"), erasure::Response::Running);
+    assert_eq!(cloud.request_erasure(5, "health/"), erasure::Response::Erased);
+    assert_eq!(cloud.log.get_item("health/pulse").unwrap().versions, []);
+    assert!(!cloud.log.get_item("rule").unwrap().is_absent());
+}
+
+#[test]
+fn repeated_erasure_keeps_a_concurrent_put_also_after_a_leader_change() {
+    let mut cloud = Cloud::new();
+    cloud.upload(PHONE, &[build_put(PHONE, 1, "health/pulse")]);
+    assert_eq!(cloud.request_erasure(5, "health/"), erasure::Response::Running);
+    cloud.upload(LAPTOP, &[build_put(LAPTOP, 1, "health/weight")]);
+    assert_eq!(cloud.request_erasure(5, "health/"), erasure::Response::Erased);
+    cloud.replace_authority(EpochId(78));
+    assert_eq!(cloud.request_erasure(5, "health/"), erasure::Response::Erased);
+    assert_eq!(cloud.log.get_item("health/pulse").unwrap().versions, []);
+    let item = cloud.log.get_item("health/weight").unwrap();
+    assert!(item.is_conflict() && item.iter_values().eq(["value"]), "{item:?}");
 }

@@ -370,6 +370,7 @@ Release builds of ed0a69d8 with the narrowed checks of leaves, except for the 97
 |---|---|---|
 | 2450001740, 2440003114, 2440003212 | Product | Reverting a removed device's report kept `contested` and dropped its `changes`. Fixed by d4dc2aad |
 | 2440001926, 2440003538 | Product | A restore lost an erasure. A damaged store reported the erasure's record, and had lost its retirement of a value. The repeated request succeeded because of the record. It now [runs again](erasure.md). **Open:** without a repeated request the value stays |
+| 770976, default kinds, on 49ac77ad | Unknown, **open** | A commit is not `contested` by a concurrent put, after five cloud restores and repeated damage to both stores. 5,000 seeds from 2500000000 pass on that commit |
 | 2440003697 | Product, **open** | After an override the gate applied a dependency's write again, and the original returned and made the dependent `stale_read`. [Seed 2340001384](family.md) leaves that case |
 | 2440003651, 2440003812 | Unknown, **open** | After damage and a restore, a leaf's held action asks for its resubmission. Its repair reported lost writes and no lost local record, and the simulator requires a reported document |
 

@@ -18,6 +18,16 @@ leak; **3** is any other broken promise. What no implementation can promise is i
 | Rank | Trigger and result |
 |---|---|
 """
+PAGE_FOOTER = """
+These have no script yet:
+
+- A restore can lose part of an [erasure](erasure.md). Its values then stay until someone erases them again.
+- An action can overtake its device's unsent delete of a grant outside `grant/`, if only the gate's newer policy names
+  that key.
+- After a cloud restore, a [sequence](../journal/family.md) can be refused needlessly or leave a conflict.
+- A store that is restored and then damaged before it syncs can miss a `contested` flag.
+- Some [simulated histories](../journal/simulator.md) fail for an unknown cause.
+"""
 
 
 @dataclass(frozen=True, order=True)
@@ -38,7 +48,7 @@ def render_page() -> str:
     rows = (
         f"| [{issue.rank}](../{issue.script.relative_to(REPOSITORY)}) | {issue.description} |\n" for issue in issues
     )
-    return PAGE_HEADER + "".join(rows)
+    return PAGE_HEADER + "".join(rows) + PAGE_FOOTER
 
 
 if __name__ == "__main__":

@@ -1,25 +1,41 @@
 # What 0.4.0 costs against 0.3.0
 
-Do the new features cost a household that does not use them? The target is at most 3%.
+Do the new features cost a household that does not use them? The target is at most 3%. **It is missed:** a reconnect takes 20% more
+server CPU time, and the gate commits 22% less per server CPU second.
 
 `bench/run --systems homestate --repeats 1 --scale 0.5` ran three times on each commit, alternately, 0.3.0 first, with no warm-up,
 on an otherwise idle 32-core AMD EPYC VM. Each commit used its own release build and its own copy of the benchmark. Every run exited 0.
 
-| | 0.4.0 (761b13e9) | 0.3.0 (984b730) | Change of the median |
+| | 0.4.0 (c652c945) | 0.3.0 (984b730) | Change of the median |
 |---|---|---|---|
-| Server CPU per reconnect, `storm-capacity`, ms | 6.12, 5.41, 5.65 | 4.63, 5.02, 5.27 | +13% |
+| Server CPU per reconnect, `storm-capacity`, ms | 5.80, 6.14, 5.82 | 4.59, 5.08, 4.86 | +20% |
+| Gate commits per server CPU second | 3,880, 3,620, 3,565 | 4,674, 4,481, 4,635 | -22% |
+| Gate commits per second | 8,356, 8,061, 7,909 | 6,626, 6,502, 6,584 | +22% |
+| Gate latency p50, ms | 7.37, 7.58, 7.71 | 9.15, 9.30, 9.20 | -18% |
+| Gate latency p99, ms | 13.7, 14.1, 14.9 | 19.1, 19.4, 19.2 | -27% |
+| Wall time of the run, s | 79.8, 79.9, 75.0 | 73.9, 74.3, 73.8 | |
+| Time that the VM's CPUs waited for the host's, s | 1.2, 3.8, 8.8 | 1.0, 2.3, 2.2 | |
+
+No two ranges overlap in the first five rows. The waits are under 2% of a run's 480 to 530 CPU seconds, and the first pair, which waited least, gives +26% and -17%.
+
+These runs were not profiled. The commits also differ in the server's threads and TLS, so the runs do not separate the features' cost from that of other changes.
+[A reconnect](reconnect-accounting.md) and [a gate commit](gate-time.md) have profiles of earlier commits.
+
+## Earlier comparisons
+
+The same method, on another VM:
+
+| | 761b13e9 | 0.3.0 | Change of the median |
+|---|---|---|---|
+| Server CPU per reconnect, ms | 6.12, 5.41, 5.65 | 4.63, 5.02, 5.27 | +13% |
 | Gate commits per server CPU second | 4,040, 3,760, 4,044 | 4,705, 4,512, 3,755 | -10% |
 | Gate commits per second | 6,807, 6,490, 6,739 | 6,747, 6,491, 5,858 | +4% |
 | Gate latency p50, ms | 8.88, 9.31, 8.96 | 8.98, 9.32, 10.26 | -4% |
 | Gate latency p99, ms | 18.4, 19.6, 18.9 | 18.7, 19.7, 22.8 | -4% |
 | Wall time of the run, s | 79.4, 79.7, 79.8 | 74.1, 75.1, 80.2 | |
-| Time that the VM's CPUs waited for the host's (`vcpu_wait_s`), s | 5.0, 4.3, 3.0 | 0.9, 10.5, 25.0 | |
+| Time that the VM's CPUs waited for the host's, s | 5.0, 4.3, 3.0 | 0.9, 10.5, 25.0 | |
 
-- A reconnect misses the target: every run of 0.4.0 costs more than every run of 0.3.0.
-- The gate's CPU cost probably misses it too. The median lies within the range of 0.3.0 only because of that release's third run, which waited 25 s for the host.
-- The gate's rate and latency are within the range of 0.3.0.
+So both CPU costs have probably grown since 761b13e9, while the gate's rate and latency have improved. No commit was bisected.
 
-The cause was not profiled. The commits also differ in the server's threads and TLS, so these runs do not separate the features' cost from that of other changes.
-
-An earlier comparison, of aaff50d1, ran on a contended host: 5.05 to 5.61 ms per reconnect against 4.78 to 6.88, and 2,324 to 4,476 commits per
+A comparison of aaff50d1 ran on a contended host: 5.05 to 5.61 ms per reconnect against 4.78 to 6.88, and 2,324 to 4,476 commits per
 CPU second against 2,612 to 4,369. It could not have shown a change of this size, so part of the cost may precede that commit.

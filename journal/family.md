@@ -109,8 +109,21 @@ Callgrind, release, `gate_cost`, `--toggle-collect='*Authority*prepare_round*'`,
 | 1 prefix | 248.6 | 252.4 | 1.5% |
 | 8 keys | 393.9 | 478.1 | 21% |
 
-The second misses the bound of 3%. The trail itself is 3.6 points. About 16 are zstd, because the values of such a round now pass
-`MIN_COMPRESSED_INPUT_BYTES` (1,024). Leaving a round's small system values uncompressed would remove them, and is not built.
+The bound is 3%. In the second row the trail itself was 3.6 points. About 16 were zstd, because the values of such a round passed
+`MIN_COMPRESSED_INPUT_BYTES` (1,024). So the authority compresses its own values only from 1,536 bytes. The same method with the dev profile,
+in a household of 8 items:
+
+| 8 key reads | Million instructions | More | Bytes of one sampled entry |
+|---|---|---|---|
+| An empty trail | 785.5 | | 1,126 |
+| Compressed from 1,024 bytes | 958.1 | 22% | 533 |
+| Compressed from 1,536 bytes, chosen | 800.6 | 1.9% | 1,548 |
+
+The release profile was not measured again, and its 3.6 points would still miss the bound. The price is about 1 KB for such a commit, in the log until a compaction and on
+each device's link. That is near the worst case, since the example's keys are mostly zeros. 1,000 seeds of `--links` from 2350000000 pass with either threshold.
+With 12 reads the values take about 1,900 bytes, and are compressed as they would have been without a trail. A threshold for all batches would have enlarged
+devices' uploads too. Compressing only for slow links would repeat the work for each device.
+
 The lookups for a refusal's authors and the trail's share of a year's metadata are not measured.
 
 ## `not_before`

@@ -25,7 +25,6 @@ use super::{
 use crate::{
     DeviceId, Error, Position, Principal, Result,
     escrow::{self, ChargeId, Debit},
-    item::LiveVersion,
     model::{
         idempotency::{build_idempotency_key, find_duplicate, take_idempotency_key},
         policy::{POLICY_KEY, get_kind_policy},
@@ -57,6 +56,9 @@ pub(super) enum GateOutput {
     Answered(GateReply),
     /// The action waits for a recall, and has no record. Pass it in again.
     Deferred(Box<GateInput>),
+    /// The submission has overtaken writes that may affect its decision. It has no new record, and its device sends it
+    /// again behind them.
+    NeedsOvertakenWrites,
 }
 
 pub(super) enum CheckResult {
@@ -94,6 +96,10 @@ impl GateInput {
     }
 }
 
+fn has_newer_policy(view: &mut dyn ItemView, position: Position) -> Result<bool> {
+    Ok(view.get_item(POLICY_KEY)?.versions.iter().any(|live| live.position > Some(position)))
+}
+
 /// Reports whether a new submission of `device` has another executor than a policy that was set after it was prepared.
 pub fn has_outdated_executor(
     view: &mut dyn ItemView,
@@ -101,8 +107,7 @@ pub fn has_outdated_executor(
     submission: &Submission,
     followers: &[Submission],
 ) -> Result<bool> {
-    let is_newer = |live: &LiveVersion| live.position > Some(submission.cursor.position);
-    if view.get_item(POLICY_KEY)?.versions.iter().any(is_newer) {
+    if has_newer_policy(view, submission.cursor.position)? {
         for Submission { request_id, kind, executor, .. } in followers.iter().chain([submission]) {
             if get_kind_policy(view, kind)?.and_then(|policy| policy.executor).is_some_and(|named| named != *executor)
                 && get_record_or_hold(view, &ActionId::new(request_id, device))?.is_none()
@@ -137,6 +142,12 @@ pub(super) fn evaluate_action(context: &mut Context<'_>, input: GateInput) -> Re
     if input.content.submission.get_group().is_some() {
         return evaluate_group(context, input).map(GateOutput::Answered);
     }
+    // The device has compared the overtaken writes only with the grant that its own policy names.
+    if let Some(cursor) = input.attempt.overtaking_cursor
+        && (!context.transaction.contains_cursor(cursor)? || has_newer_policy(context.transaction, cursor.position)?)
+    {
+        return Ok(GateOutput::NeedsOvertakenWrites);
+    }
     let mut waits = SyncWaits::load(context.transaction)?;
     let position = context.transaction.get_knowledge()?.cursor.position;
     // The debit is the last check, so that no later one can fail.
@@ -152,6 +163,12 @@ pub(super) fn evaluate_action(context: &mut Context<'_>, input: GateInput) -> Re
     let transition = match result {
         CheckResult::Hold(_, Condition::Recall { .. }) if !is_stored && context.now_ms < input.log_deadline_ms => {
             return Ok(GateOutput::Deferred(GateInput { expires_at_ms: Some(expires_at_ms), ..input }.into()));
+        }
+        // A held action is decided under a later policy, and an overtaken release or refund may cover the spend.
+        CheckResult::Hold(..) | CheckResult::Refuse(Cause { reason: Reason::OverBudget, .. })
+            if input.attempt.overtaking_cursor.is_some() =>
+        {
+            return Ok(GateOutput::NeedsOvertakenWrites);
         }
         CheckResult::Hold(cause, condition) => {
             evaluation.update_trail()?;

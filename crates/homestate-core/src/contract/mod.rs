@@ -207,7 +207,11 @@ fn answer_request(context: &mut Context<'_>, request: Request) -> Result<Respons
             return outbox::skip_effect(context, &id, cause).map(Response::Effect);
         }
     }?;
-    Ok(Response::Done { position: context.transaction.get_knowledge()?.cursor.position, now_ms })
+    build_done_response(context)
+}
+
+fn build_done_response(context: &mut Context<'_>) -> Result<Response> {
+    Ok(Response::Done { position: context.transaction.get_knowledge()?.cursor.position, now_ms: context.now_ms })
 }
 
 fn check_request_permission(context: &Context<'_>, request: &Request) -> Result<()> {

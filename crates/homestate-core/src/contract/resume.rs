@@ -42,6 +42,7 @@ impl Answer {
         let id = expects_status.then(|| input.id.clone());
         Ok(match (evaluate_action(context, input)?, id) {
             (GateOutput::Deferred(input), _) => Self::Deferred(DeferredRequest { input, expects_status }),
+            (GateOutput::NeedsOvertakenWrites, _) => Self::Ready(super::build_done_response(context)?),
             (GateOutput::Answered(reply), Some(id)) => Self::Ready(reply.into_status(&id)?),
             (GateOutput::Answered(reply), None) => Self::Ready(Response::Gate { reply, now_ms: context.now_ms }),
         })

@@ -15,7 +15,8 @@ use crate::{
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(clippy::large_enum_variant, reason = "a request is moved once and never stored")]
 pub enum Request {
-    /// From a device. Answered by [`Response::Gate`].
+    /// From a device. Answered by [`Response::Gate`], or by [`Response::Done`] if the device must send it again with the
+    /// current policy's executor and without overtaking.
     Submit {
         submission: Box<Submission>,
         /// The other undecided actions of its group.

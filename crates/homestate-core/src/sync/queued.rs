@@ -4,7 +4,7 @@ use crate::{
     Knowledge, Result, Version,
     knowledge::VersionVector,
     log::Replica,
-    model::{self, GRANT_PREFIX, POLICY_KEY, StoredPolicy},
+    model::{self, POLICY_KEY, StoredPolicy},
     request::Request,
     system,
     token::{SelectorSet, has_seen},
@@ -107,7 +107,7 @@ impl Queued {
     }
 }
 
-/// If `message` is a submission, returns the pending writes of its reads, its grant and [`GRANT_PREFIX`].
+/// If `message` is a submission, returns the pending writes of its reads and its grant.
 fn list_writes_under_reads(replica: &mut (impl Replica + ?Sized), message: &Message) -> Result<Vec<Version>> {
     let mut versions = Vec::new();
     if let Message::Request {
@@ -120,10 +120,7 @@ fn list_writes_under_reads(replica: &mut (impl Replica + ?Sized), message: &Mess
             .clone()
             .filter_map(|submission| stored.as_ref()?.policy.get_kind(&submission.kind)?.grant.as_deref());
         let reads = submissions.flat_map(|submission| submission.reads.iter());
-        let (SelectorSet { keys, prefixes }, head) = (SelectorSet::for_reads(reads), replica.get_head()?.position);
-        // The gate may have a newer policy, with a grant that `stored` does not name.
-        let mut selectors =
-            SelectorSet { keys, ..SelectorSet::for_prefixes(prefixes.into_iter().chain([GRANT_PREFIX])) };
+        let (mut selectors, head) = (SelectorSet::for_reads(reads), replica.get_head()?.position);
         selectors.keys.extend(grants.map(str::as_bytes));
         replica.scan_changes(head, &selectors, &mut |_, version, _| versions.push(version))?;
     }

@@ -115,7 +115,7 @@ enum Wait {
     Permit { cursor_position: Position },
     /// The action's record is too large for a reply or one of a group, and the log through this position has it.
     Record { position: Position },
-    /// The action's executor contradicts a policy that the log through this position has.
+    /// The action's executor contradicts a policy that the log through this position has, or it must not overtake.
     Policy { position: Position },
     /// The answer was a transient error, or the gate had no room for a recall. The request is repeated at this uptime,
     /// for which a sync does not wait.
@@ -148,6 +148,8 @@ pub(crate) struct ActionSession {
     large_action_ids: BTreeSet<String>,
     /// The held actions that this session has sent again, because the gate had lost their content.
     resent_ids: BTreeSet<String>,
+    /// The actions whose overtaking submission the gate has returned undecided.
+    ordered_ids: BTreeSet<String>,
     confirmed_at: Option<BootTime>,
     is_removed: bool,
     /// What the cloud has said about the household since the last poll.
@@ -221,6 +223,7 @@ impl ActionSession {
             first_sent: BTreeSet::new(),
             large_action_ids: BTreeSet::new(),
             resent_ids: BTreeSet::new(),
+            ordered_ids: BTreeSet::new(),
             confirmed_at: None,
             is_removed: false,
             is_household_deleted: is_welcomed.then_some(false),
@@ -433,6 +436,7 @@ impl ActionSession {
             Ok(request::Response::Contract(Response::Gate { reply, .. })) => reply,
             Ok(request::Response::Contract(Response::Done { position, .. })) if !request.is_cancellation => {
                 let wait = if request.is_lookup { Wait::Record { position } } else { Wait::Policy { position } };
+                self.ordered_ids.extend(request.may_overtake.then(|| request_id.clone()));
                 self.waiting.insert(request_id, (wait, false));
                 return Ok(());
             }

@@ -205,7 +205,11 @@ impl ActionSession {
                     // A recall of this share would wait behind the download.
                     has_released |= step.request_release(spend)?;
                 }
-                let may_overtake = may_commit && !is_cancellation && !is_lookup && may_overtake_writes(step, entry)?;
+                let may_overtake = !self.ordered_ids.remove(&entry.submission.request_id)
+                    && may_commit
+                    && !is_cancellation
+                    && !is_lookup
+                    && may_overtake_writes(step, entry)?;
                 if entry.is_held() {
                     step.holder.record_related_commit(step.transaction, &entry.submission.request_id)?;
                 }

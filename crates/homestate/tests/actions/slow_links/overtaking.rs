@@ -2,7 +2,7 @@
 
 use homestate::{
     Write,
-    action::{ActionState, ActionWrite},
+    action::{ActionState, ActionWrite, Outcome, Timestamp},
 };
 use homestate_core::{contract::Request, view::ItemView};
 
@@ -126,32 +126,71 @@ fn overtaking_action_is_refused_for_a_write_that_it_has_not_seen() {
     }
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum PolicyTime {
+    BeforeSubmission,
+    DuringTransfer,
+    /// The `not_before` of the action has not come.
+    AfterArrival,
+}
+
 #[test]
 fn overtaking_action_follows_a_pending_delete_of_its_grant() {
-    // With `is_policy_known` false, only the gate knows that the kind has a grant.
-    for is_policy_known in [true, false] {
+    use PolicyTime::{AfterArrival, BeforeSubmission, DuringTransfer};
+    for (grant, policy_time) in [
+        ("permit/travel", BeforeSubmission),
+        ("grant/travel", DuringTransfer),
+        ("permit/travel", DuringTransfer),
+        ("permit/travel", AfterArrival),
+    ] {
         let mut world = World::create_with_shares([300, 0, 0]);
-        world.get_store(LAPTOP).put("grant/travel", "yes").unwrap();
+        world.get_store(LAPTOP).put(grant, "yes").unwrap();
         world.sync_all();
-        let policy = r#"{"kinds": {"*": {"grant": "grant/travel"}}}"#;
-        if is_policy_known {
-            world.set_policy(policy);
+        let policy = format!(r#"{{"kinds": {{"*": {{"grant": "{grant}"}}}}}}"#);
+        if policy_time == BeforeSubmission {
+            world.set_policy(&policy);
         }
         let mut timed = TimedWorld::new(world);
         timed.connect(LAPTOP, HUB_LINK);
         timed.run_for(500);
         import_items(&mut timed, 100);
-        timed.world.get_store(LAPTOP).delete("grant/travel").unwrap();
+        timed.world.get_store(LAPTOP).delete(grant).unwrap();
         timed.run_for(100);
-        let action = build_planned_booking(&timed, LAPTOP, "trip", "rule/");
+        let not_before = (policy_time == AfterArrival).then_some(Timestamp(timed.world.now_ms + 250));
+        let action = Action { not_before, ..build_planned_booking(&timed, LAPTOP, "trip", "rule/") };
         timed.world.get_store(LAPTOP).submit_action(action).unwrap();
         timed.wake_devices();
-        if !is_policy_known {
-            timed.world.send_request(Request::SetPolicy(serde_json::from_str(policy).unwrap())).unwrap();
+        if policy_time == AfterArrival {
+            timed.run_for(200);
+        }
+        if policy_time != BeforeSubmission {
+            timed.send_request(Request::SetPolicy(serde_json::from_str(&policy).unwrap()));
         }
         timed.run_until(|timed| timed.world.get_status(LAPTOP, "trip").state != ActionState::Held);
         assert_refused(&timed.world.get_status(LAPTOP, "trip"), Reason::NoGrant);
     }
+}
+
+#[test]
+fn overtaking_action_follows_a_pending_refund_that_it_needs() {
+    let build_spend = |request_id, amount| Action { executor: Executor::None, ..build_booking(request_id, amount) };
+    let mut world = World::create();
+    world.set_budget(100, 0);
+    world.sync_all();
+    assert_committed(&world.submit_and_sync(LAPTOP, build_spend("declined", 50)));
+    let mut timed = TimedWorld::new(world);
+    timed.connect(LAPTOP, HUB_LINK);
+    timed.run_for(500);
+    import_items(&mut timed, 100);
+    timed.world.get_store(LAPTOP).report_outcome("declined", Outcome::Failed.into()).unwrap();
+    timed.run_for(100);
+    timed.world.get_store(LAPTOP).submit_action(build_spend("trip", 30)).unwrap();
+    timed.wake_devices();
+    // It takes the free pool that the laptop has seen.
+    timed.send_request(Request::SubmitAction(build_spend("service", 50)));
+    timed.run_until(|timed| timed.world.get_status(LAPTOP, "trip").state != ActionState::Held);
+    assert_committed(&timed.world.get_status(LAPTOP, "trip"));
+    assert_eq!(timed.world.get_budget().spent, 80);
 }
 
 #[test]

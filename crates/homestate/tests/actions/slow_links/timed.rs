@@ -84,6 +84,14 @@ impl TimedWorld {
         self.links.iter_mut().for_each(|link| link.is_step_due = true);
     }
 
+    /// Has the gate answer a request of the operator, after the round in flight.
+    pub fn send_request(&mut self, request: homestate_core::contract::Request) {
+        if self.round_end_ms.take().is_some() {
+            self.world.authority.finish_round(&mut self.world.log).unwrap();
+        }
+        self.world.send_request(request).unwrap();
+    }
+
     pub fn count_uploaded_bytes(&self) -> usize {
         self.links.iter().map(|link| link.upload.byte_count).sum()
     }

@@ -22,9 +22,6 @@ PAGE_FOOTER = """
 These have no script yet:
 
 - A restore can lose part of an [erasure](erasure.md). Its values then stay until someone erases them again.
-- An action can overtake its device's unsent delete of a grant outside `grant/`, if only the gate's newer policy names
-  that key.
-- After a cloud restore, a [sequence](../journal/family.md) can be refused needlessly or leave a conflict.
 - A store that is restored and then damaged before it syncs can miss a `contested` flag.
 - Some [simulated histories](../journal/simulator.md) fail for an unknown cause.
 """

@@ -227,7 +227,10 @@ fn retire_copies(
 }
 
 /// Retires those of `copies` that are live. Each has its key.
-fn retire_live_copies(overlay: &mut Overlay<'_>, copies: impl IntoIterator<Item = (String, Version)>) -> Result<()> {
+pub(crate) fn retire_live_copies(
+    overlay: &mut Overlay<'_>,
+    copies: impl IntoIterator<Item = (String, Version)>,
+) -> Result<()> {
     let start_position = overlay.get_head_position();
     for (key, copy) in copies {
         if overlay.get_versions(&key)?.get_version_ids().contains(&copy) {

@@ -502,6 +502,10 @@ impl Transaction for Overlay<'_> {
         self.device = device;
     }
 
+    fn retire_versions(&mut self, versions: Vec<(String, Version)>) -> Result<()> {
+        crate::ingest::retire_live_copies(self, versions)
+    }
+
     fn has_capacity(&self) -> bool {
         Overlay::has_capacity(self)
     }

@@ -171,6 +171,11 @@ pub trait Transaction: ItemView {
     /// Attributes the following user writes to `device`. A store attributes all its writes to its own device.
     fn set_author(&mut self, _device: DeviceId) {}
 
+    /// Removes those of `versions` that are live, each from its key. Only the authority can, and others leave them.
+    fn retire_versions(&mut self, _versions: Vec<(String, Version)>) -> Result<()> {
+        Ok(())
+    }
+
     /// Returns `false` once work that can be continued must be left to a later transaction.
     fn has_capacity(&self) -> bool {
         true

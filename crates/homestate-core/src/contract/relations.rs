@@ -18,7 +18,7 @@ use super::{
 use crate::{
     DeviceId, Error, Result, Version,
     item::PreparedWrite,
-    model::{lost_report::find_reports, record::list_recorded_write_versions},
+    model::lost_report::find_reports,
     request::Context,
     system::{self, SystemKey},
     view::{ItemView, Transaction},
@@ -147,12 +147,10 @@ impl RelatedWrites {
             let mut versions = Vec::new();
             for request_id in request_ids {
                 let id = ActionId::new(request_id, submitter);
-                let record = get_record(view, &id)?;
-                let Some(commit) = record.as_ref().and_then(ActionRecord::get_commit) else { continue };
-                versions.extend(commit.get_write_versions());
-                if commit.rewrite_count > 0 {
-                    versions.extend(list_recorded_write_versions(view, &id)?);
-                }
+                let Some(record) = get_record(view, &id)? else { continue };
+                let Some(commit) = record.get_commit() else { continue };
+                let all_writes = commit.writes.iter().chain(&record.details.earlier_writes);
+                versions.extend(all_writes.flat_map(|(last, count)| last.list_through(*count)));
                 if commit.outcome == Some(Outcome::Succeeded) {
                     versions
                         .extend(WriteId::for_success(request_id).find_versions(view, submitter)?.into_iter().flatten());

@@ -10,7 +10,7 @@ use super::{
     hold::index_orphaned_holds,
     outbox,
     outcome::{apply_while_room, credit_actions, note_recorded_spend, record_outcome},
-    success_writes::{apply_success_writes, has_success_writes, store_success_writes},
+    success_writes::{apply_success_writes, has_success_writes, retire_replaced_writes, store_success_writes},
     sync_wait::{Subject, refuse_waiting_action, update_sync_waits},
     write_record,
 };
@@ -159,9 +159,13 @@ pub fn apply_reported_writes(context: &mut Context<'_>) -> Result<()> {
         {
             Predecessors::extend_bases(transaction, &id, &mut writes)?;
             transaction.set_author(id.device);
-            commit.writes = apply_submitted_writes(transaction, cursor, writes)?;
+            let keys = Vec::from_iter(writes.iter().map(|write| write.key.clone()).enumerate());
+            let lost_writes =
+                std::mem::replace(&mut commit.writes, apply_submitted_writes(transaction, cursor, writes)?);
             commit.rewrite_count += 1;
             transaction.set_author(context.principal.device);
+            retire_replaced_writes(transaction, &id, commit, keys)?;
+            record.details.earlier_writes.extend(lost_writes);
             write_record(transaction, &id, &record)?;
             Predecessors::delete(transaction, &id)?;
         }

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ActionId, ActionRecord, Executor, MAX_OVERWRITES, Outcome, Overwrites, Relations, Submission, WriteId,
+    ActionId, ActionRecord, Commit, Executor, MAX_OVERWRITES, Outcome, Overwrites, Relations, Submission, WriteId,
     relations::RelatedWrites,
 };
 use crate::{
@@ -125,10 +125,32 @@ pub fn apply_success_writes(
 /// Applies or discards the writes of an action whose outcome is known.
 pub(super) fn settle_success_writes(context: &mut Context<'_>, id: &ActionId, record: &ActionRecord) -> Result<()> {
     let Some(writes) = SuccessWrites::load(context.transaction, id)? else { return Ok(()) };
+    if let Some(commit) = record.get_commit().filter(|commit| commit.rewrite_count > 0) {
+        retire_replaced_writes(context.transaction, id, commit, writes.shared_keys.clone())?;
+    }
     context.transaction.set_author(id.device);
     writes.apply(context.transaction, id, record)?;
     context.transaction.set_author(context.principal.device);
     system::delete_value(context.transaction, &id.build_key(SUCCESS_WRITES_PREFIX))
+}
+
+/// Retires each reapplied write of `commit` that is live beside a write of its success, which has replaced only the lost
+/// version. Each of `keys` has the index of its write.
+pub(super) fn retire_replaced_writes(
+    transaction: &mut dyn Transaction,
+    id: &ActionId,
+    commit: &Commit,
+    keys: Vec<(usize, String)>,
+) -> Result<()> {
+    let success_versions = WriteId::for_success(&id.request_id).find_versions(transaction, id.device)?;
+    let Some(success_versions) = success_versions else { return Ok(()) };
+    let (versions, mut replaced) = (commit.get_write_versions(), Vec::new());
+    for (index, key) in keys {
+        if transaction.get_versions(&key)?.versions.iter().any(|live| success_versions.contains(&live.version)) {
+            replaced.extend(versions.get(index).map(|version| (key, *version)));
+        }
+    }
+    transaction.retire_versions(replaced)
 }
 
 /// Drops the stored writes of `range`. Returns `false` if the transaction has no room for all.

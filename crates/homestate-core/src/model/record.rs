@@ -172,8 +172,12 @@ impl ActionRecord {
     pub fn merge(mut self, mut other: Self) -> Self {
         let get_rank = |record: &Self| (record.get_commit().is_some(), !record.is_held());
         let (own, others) = (std::mem::take(&mut self.details), std::mem::take(&mut other.details));
-        let details = if get_rank(&other) > get_rank(&self) { others.merge(own) } else { own.merge(others) };
-        Self { details, ..self.merge_decisions(other) }
+        let mut details = if get_rank(&other) > get_rank(&self) { others.merge(own) } else { own.merge(others) };
+        let get_writes = |record: &Self| record.get_commit()?.writes;
+        let all_writes = [get_writes(&self), get_writes(&other)];
+        let merged = self.merge_decisions(other);
+        details.earlier_writes.extend(all_writes.into_iter().filter(|writes| *writes != get_writes(&merged)).flatten());
+        Self { details, ..merged }
     }
 
     fn merge_decisions(mut self, other: Self) -> Self {
@@ -270,17 +274,6 @@ fn decode_record(item: &Item) -> Result<Option<ActionRecord>> {
         let Some(earlier) = merged else { return Ok(Some(record)) };
         Ok(Some(ActionRecord::merge_later(earlier, record)))
     })
-}
-
-/// Lists the writes that the live versions of a record name. They differ if a commit's original writes have returned after
-/// the override of a restore hold, and the merged record names only one set.
-pub(crate) fn list_recorded_write_versions(view: &mut dyn ItemView, id: &ActionId) -> Result<Vec<Version>> {
-    let mut versions = Vec::new();
-    for value in view.get_item(&id.build_key(ACTION_PREFIX))?.iter_values() {
-        let record: ActionRecord = system::decode_value(value)?;
-        versions.extend(record.get_commit().into_iter().flat_map(Commit::get_write_versions));
-    }
-    Ok(versions)
 }
 
 /// Stores the merge of versions whose outcomes contradict each other, which an earlier release merges differently.

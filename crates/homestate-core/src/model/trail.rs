@@ -3,12 +3,14 @@
 //! It follows the record in the record's item, so it costs the gate no write, and is replicated, restored and retired with
 //! the record. Replies and summaries lack it.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Author, JsonText, KindPolicy, Submission};
 use crate::{
-    Knowledge, Result,
+    Knowledge, Result, Version,
     delegation::Delegation,
     encoding::append_document,
     token::{Read, Selector},
@@ -26,14 +28,17 @@ pub struct RecordDetails {
     pub trail: Option<Trail>,
     /// The keys whose writes have contested the commit.
     pub contesting_writes: Box<[(String, Author)]>,
+    /// The values that [`super::Commit::writes`] had before a restore. Those writes may return beside the current ones.
+    pub earlier_writes: BTreeSet<(Version, u32)>,
 }
 
 impl RecordDetails {
     /// Takes from `other` what this lacks.
-    pub(super) fn merge(self, other: Self) -> Self {
+    pub(super) fn merge(mut self, other: Self) -> Self {
+        self.earlier_writes.extend(other.earlier_writes);
         let has_writes = !self.contesting_writes.is_empty();
         let contesting_writes = if has_writes { self.contesting_writes } else { other.contesting_writes };
-        Self { trail: self.trail.or(other.trail), contesting_writes }
+        Self { trail: self.trail.or(other.trail), contesting_writes, earlier_writes: self.earlier_writes }
     }
 
     /// Removes the keys and prefixes that `is_erased` accepts, and with `erases_payload` the payload.
@@ -51,7 +56,7 @@ impl RecordDetails {
 
 /// A [`TrailHeader`], the terms, the payload, the number of reads, and the first reads. Only an audit decodes it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Trail(Bytes);
+pub struct Trail(Box<Bytes>);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct TrailHeader<'a> {
@@ -113,7 +118,7 @@ impl Trail {
         while let Some(read) = reads.next()
             && append_within(&mut bytes, &read, max_bytes)?
         {}
-        Ok(Self(bytes.into()))
+        Ok(Self(Box::new(bytes.into())))
     }
 
     /// Returns `None` for a malformed trail, which any device can upload and which must not fail a listing.

@@ -1,7 +1,7 @@
 //! `depends_on` and `writes_on_success`.
 
 use homestate::action::{Action, ActionWrite, Consistency, Executor, Outcome, Reason};
-use homestate_core::{contract::Request, restore};
+use homestate_core::{contract::Request, restore, view::ItemView as _};
 
 use crate::{approvals::get_logged_status, groups::assert_gate_is_empty, world::*};
 
@@ -172,8 +172,8 @@ fn another_devices_report_applies_the_success_writes_of_a_commit_that_only_its_r
     }
 }
 
-#[test]
-fn submitter_applies_the_success_writes_that_a_restore_lost_before_another_devices_report() {
+/// The laptop knows the commit of `flight` only from the reply, crashes during its effect, and a restore loses the commit.
+fn lose_commit_after_its_reply() -> World {
     let mut world = World::create_with_shares([0; 3]);
     world.effect_outcome = None;
     world.connect(LAPTOP);
@@ -189,13 +189,30 @@ fn submitter_applies_the_success_writes_that_a_restore_lost_before_another_devic
     world.restart_device(LAPTOP);
     world.restore_snapshot(backup);
     assert_eq!(world.get_status(LAPTOP, "flight").outcome, Some(Outcome::Unknown));
+    world
+}
+
+#[test]
+fn submitter_applies_the_success_writes_that_a_restore_lost_before_another_devices_report() {
+    let mut world = lose_commit_after_its_reply();
     world.sync_peers(LAPTOP, PHONE);
     world.get_store(PHONE).report_outcome("flight", Outcome::Succeeded.into()).unwrap();
     world.sync(PHONE);
     world.sync_peers(LAPTOP, PHONE);
     (0..3).for_each(|_| world.sync_all());
     assert_eq!([LAPTOP, WATCH].map(|index| get_values(&world, index, "ticket")), [["issued"]; 2]);
-    assert!(get_values(&world, WATCH, "trip").contains(&"flight booked".to_owned()));
+    assert_eq!(get_values(&world, WATCH, "trip"), ["flight booked"]);
+    assert_gate_is_empty(&mut world);
+}
+
+#[test]
+fn offline_success_replaces_the_write_that_the_gate_has_applied_again() {
+    let mut world = lose_commit_after_its_reply();
+    [LAPTOP, PHONE, WATCH].into_iter().for_each(|index| world.sync(index));
+    assert_eq!(world.log.get_item("trip").unwrap().iter_values().count(), 1);
+    world.get_store(LAPTOP).report_outcome("flight", Outcome::Succeeded.into()).unwrap();
+    (0..2).for_each(|_| world.sync_all());
+    assert_eq!(get_values(&world, WATCH, "trip"), ["flight booked"]);
     assert_gate_is_empty(&mut world);
 }
 
@@ -241,6 +258,8 @@ fn dependent_action_ignores_the_original_writes_that_return_after_an_override() 
     world.send_as_operator(homestate_core::request::Request::Restore(restore::Request::OverrideHold)).unwrap();
     (0..2).for_each(|_| world.sync_all());
     assert_eq!(get_values(&world, LAPTOP, "trip"), ["flight pending"; 2]);
+    // An outcome replaces both versions of the record.
+    world.get_store(LAPTOP).report_outcome("flight", Outcome::Succeeded.into()).unwrap();
     assert_eq!(world.submit_and_sync(LAPTOP, hotel).reason, None);
     assert_eq!(get_values(&world, LAPTOP, "trip"), ["hotel pending"]);
 }

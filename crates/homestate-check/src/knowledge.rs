@@ -7,7 +7,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::clock::{Clock, Dot};
 use crate::connectivity::NEVER;
-use crate::history::{ActionId, DeviceIndex, Operation, Replica, SyncDirection, Version};
+use crate::history::{ActionId, ActionState, DeviceIndex, Operation, RefusalReason, Replica, SyncDirection, Version};
 use crate::household::{ActionRecord, Author, GATE, Household, Status, Transaction};
 
 pub struct Chain {
@@ -69,8 +69,8 @@ struct Derivation<'a> {
     versions: Vec<(Version, usize)>,
     /// The key of every write with its transaction, sorted.
     written_keys: Vec<(usize, usize)>,
-    /// The actions of a group, and those with a dependency.
-    related_actions: FxHashSet<ActionId>,
+    /// The actions of a group, and those with a dependency, an approval or unlisted writes.
+    ordered_actions: FxHashSet<ActionId>,
     /// By transaction of an action that may overtake its submitter's writes: the part of its past that the gate must have had.
     overtaking_pasts: FxHashMap<usize, Clock>,
 }
@@ -83,9 +83,11 @@ impl Knowledge {
         versions.sort_unstable();
         let mut written_keys = Vec::from_iter(household.writes.iter().map(|write| (write.key, write.transaction)));
         written_keys.sort_unstable();
-        let related_actions = household.events.iter().flat_map(|event| match &event.operation {
+        let ordered_actions = household.events.iter().flat_map(|event| match &event.operation {
             Operation::Group { actions } => &actions[..],
-            Operation::DependsOn { action, .. } => std::slice::from_ref(action),
+            Operation::DependsOn { action, .. }
+            | Operation::NeedsApproval { action }
+            | Operation::UnlistedWrites { action } => std::slice::from_ref(action),
             _ => &[],
         });
         let mut derivation = Derivation {
@@ -108,7 +110,7 @@ impl Knowledge {
             recovered: Clock::default(),
             versions,
             written_keys,
-            related_actions: related_actions.copied().collect(),
+            ordered_actions: ordered_actions.copied().collect(),
             overtaking_pasts: FxHashMap::default(),
         };
         for (_, step) in list_steps(household) {
@@ -127,6 +129,14 @@ impl Knowledge {
     }
 }
 
+/// Reports whether the gate refused `transaction` with `over_budget`. It must have had all of the submitter's earlier writes
+/// then, because any of them may be a release or a refund.
+fn is_over_budget(household: &Household, transaction: &Transaction) -> bool {
+    let decision = transaction.action.and_then(|action| household.actions[action].find_decision());
+    (transaction.author, transaction.status) == (GATE, Status::Rejected)
+        && matches!(decision, Some((_, ActionState::Refused(RefusalReason::OverBudget))))
+}
+
 fn list_steps(household: &Household) -> Vec<(u64, Step)> {
     let mut steps = Vec::new();
     for (index, read) in household.reads.iter().enumerate().filter(|(_, read)| read.selector.is_some()) {
@@ -137,7 +147,7 @@ fn list_steps(household: &Household) -> Vec<(u64, Step)> {
     }
     for (index, transaction) in household.transactions.iter().enumerate() {
         steps.push((transaction.start_ns, Step::StartTransaction(index)));
-        if transaction.status == Status::Saved {
+        if transaction.status == Status::Saved || is_over_budget(household, transaction) {
             steps.push((transaction.end_ns, Step::EndTransaction(index)));
         }
     }
@@ -326,9 +336,10 @@ impl Derivation<'_> {
         transaction.author == GATE
             && transaction.client != Replica::Cloud
             && transaction.start_ns == record.submitted_ns
+            && transaction.status != Status::Rejected
             && action.writes.is_empty()
             && action.idempotency_key.is_none()
-            && !self.related_actions.contains(&action.id)
+            && !self.ordered_actions.contains(&action.id)
     }
 
     fn end_transaction(&mut self, index: usize) {

@@ -188,6 +188,8 @@ pub enum Operation {
 
     /// Those keys after the drain, each with its conflict flag, and the writes to deleted scopes that `device` keeps.
     ErasableFinalState { device: DeviceIndex, items: Vec<(String, bool)>, kept_keys: Vec<String> },
+    /// `action` has `writes_on_success`, or writes that its [`Action`] omits. So it must not overtake its device's writes.
+    UnlistedWrites { action: ActionId },
 }
 
 /// Why a commit is contested.

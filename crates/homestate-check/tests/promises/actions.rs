@@ -379,21 +379,52 @@ fn local_action_that_reads_its_key_supersedes_only_its_own_stores_earlier_action
     }
 }
 
-/// The laptop saves a note, a rule and another note, and commits an action that has read the rule. The phone then
-/// synchronizes, and has the first `shown_count` of those writes.
-fn check_overtaken_writes(change: fn(Action) -> Action, is_online: bool, shown_count: usize) -> Vec<Category> {
+/// The laptop saves a note, a rule and another note, and submits an action that has read the rule, which `decide` ends.
+/// The phone then synchronizes, and has the first `shown_count` of those writes.
+fn check_overtaken_writes_with(
+    change: fn(Action) -> Action,
+    decide: fn(&mut Scenario, ActionId),
+    is_online: bool,
+    shown_count: usize,
+) -> Vec<Category> {
     let mut scenario = Scenario::new();
     scenario.set_online(LAPTOP, is_online);
     let writes = ["a/note", "b/rule", "c/note"].map(|key| scenario.put(LAPTOP, key, None));
     let read = scenario.list(LAPTOP, "b/", &[&writes[1]]);
     let action = scenario.run_action(change(build_action(LAPTOP, &[read])), Held);
     scenario.set_online(LAPTOP, true);
-    scenario.reply(action, Committed);
+    decide(&mut scenario, action);
     scenario.sync(&[PHONE]);
     for (index, write) in writes.iter().enumerate() {
         scenario.get(PHONE, &write.key, &[write][..usize::from(index < shown_count)]);
     }
     scenario.check()
+}
+
+fn check_overtaken_writes(change: fn(Action) -> Action, is_online: bool, shown_count: usize) -> Vec<Category> {
+    check_overtaken_writes_with(change, |scenario, action| scenario.reply(action, Committed), is_online, shown_count)
+}
+
+#[test]
+fn action_with_success_writes_must_not_overtake() {
+    let decide = |scenario: &mut Scenario, action| {
+        scenario.record(Operation::UnlistedWrites { action });
+        scenario.reply(action, Committed);
+    };
+    assert_eq!(
+        [3, 2].map(|count| check_overtaken_writes_with(|action| action, decide, true, count)),
+        [vec![], vec![P2]]
+    );
+}
+
+#[test]
+fn action_that_the_budget_refuses_must_not_have_overtaken() {
+    let add_spend = |action| Action { spend: Some(Spend { budget: 0, amount: 20 }), ..action };
+    let decide = |scenario: &mut Scenario, action| {
+        scenario.record_since(0, Operation::SetBudget { budget: 0, limit: 10, escrow_cap: 0 });
+        scenario.reply(action, Refused(RefusalReason::OverBudget));
+    };
+    assert_eq!([3, 2].map(|count| check_overtaken_writes_with(add_spend, decide, true, count)), [vec![], vec![P2]]);
 }
 
 #[test]

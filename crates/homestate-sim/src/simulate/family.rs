@@ -1,6 +1,6 @@
 //! The workload of the kind `family`: groups, sequences, approvals, schedules and an allowance, beside the ordinary operations.
 //!
-//! The actions of one group or sequence all read and write one key that the history omits. So the checker reports a
+//! The actions of one group or sequence all read one key that the history omits, and most write it. So the checker reports a
 //! refusal for each other's writes as unjustified.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -77,7 +77,7 @@ impl Client<'_> {
         let build_write = |key| vec![ActionWrite { key, value: Some(id.to_string().into()) }];
         let mut action = Action {
             reads: vec![self.device.store.get(shared_key)?.token],
-            writes: build_write(shared_key.to_owned()),
+            writes: if id % 4 == 0 { Vec::new() } else { build_write(shared_key.to_owned()) },
             writes_on_success: build_write(build_success_key(id)),
             executor: choose(self.random, &[Executor::Device, Executor::Device, Executor::Cloud, Executor::None]),
             expires_in_s: Some(if expects_refusal && self.random.random() { 2 } else { ACTION_EXPIRY_S }),
@@ -100,6 +100,7 @@ impl Client<'_> {
             action.fresh_from.push(fresh_device);
             self.history.record(Operation::FreshFrom { action: id, device });
         }
+        self.history.record(Operation::UnlistedWrites { action: id });
         if kind == APPROVAL_KIND {
             self.history.record(Operation::NeedsApproval { action: id });
         }

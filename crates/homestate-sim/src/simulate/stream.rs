@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, hash::Hasher as _};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use homestate_core::{
     contract,
     request::Request,
@@ -47,9 +47,18 @@ impl Stream {
             Message::Welcome(welcome) if welcome.is_backlog_shared => {
                 context.history.count_event("message.shared_backlog")
             }
-            Message::Request { request: Request::Contract(contract::Request::Submit { attempt, .. }), .. }
-                if attempt.overtaking_cursor.is_some() =>
-            {
+            Message::Request {
+                request: Request::Contract(contract::Request::Submit { submission, attempt, .. }),
+                ..
+            } if attempt.overtaking_cursor.is_some() => {
+                ensure!(
+                    submission.writes.is_empty()
+                        && submission.extension.writes_on_success.is_empty()
+                        && submission.extension.relations.is_empty()
+                        && submission.idempotency_key.is_none(),
+                    "action {} has overtaken writes, although it has writes, relations or an idempotency key",
+                    submission.request_id
+                );
                 context.history.count_event("message.overtaking_submission");
             }
             Message::Pong { id: 0, head: 1.. } => context.history.count_event("message.upload_pause"),

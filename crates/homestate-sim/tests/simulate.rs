@@ -93,6 +93,23 @@ fn fixed_seeds_violate_no_promise_and_reach_the_rare_paths() {
 }
 
 #[test]
+fn all_features_together_violate_no_promise() {
+    let summary = run_seeds(0, 60, 2, &Options { all_features: true, ..Options::default() });
+    assert_eq!((summary.seed_count, summary.violation_count), (60, 0), "{:#?}", summary.failures);
+    for name in [
+        "archive.gap",
+        "checked.erased_count",
+        "checked.leaf_count",
+        "checked.privacy",
+        "checked.relation_count",
+        "ledger.period_change",
+        "policy.change",
+    ] {
+        assert!(summary.counts.get(name) > Some(&0), "no seed reached {name}: {:#?}", summary.counts);
+    }
+}
+
+#[test]
 fn rounds_that_are_full_after_one_step_violate_no_promise() {
     let summary = run_seeds(0, 40, 2, &Options { max_round_bytes: Some(NonZeroU64::MIN), ..Options::default() });
     assert_eq!((summary.seed_count, summary.violation_count), (40, 0), "{:#?}", summary.failures);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use rand::{Rng as _, rngs::SmallRng};
+use rand::{Rng as _, SeedableRng as _, rngs::SmallRng};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
 pub enum Kind {
@@ -56,22 +56,21 @@ pub enum Kind {
     NodeReplacement,
     /// Duplicate records become summaries within about a second.
     Summaries,
-    /// The operator protects prefixes while the devices write to them. It replaces the devices' workload, no seed draws it,
-    /// and it combines only with the kinds that lose no store and waive no report.
+    /// The operator protects prefixes while the devices write to them. It replaces the devices' workload, and combines
+    /// only with the kinds that lose no store and waive no report.
     Policy,
-    /// The operator writes off any device's share, and changes the budget's period. No seed draws it.
+    /// The operator writes off any device's share, and changes the budget's period.
     Ledger,
-    /// Every second device is a leaf, whose subscription changes. No seed draws it, and it does not combine with `policy`.
+    /// Every second device is a leaf, whose subscription changes. It does not combine with `policy`.
     Leaves,
     /// A restore of the cluster lacks the last uploads of the archive, and with them the cursors of leaves. It needs `restore-cycle`.
     ArchiveGap,
-    /// Devices also submit groups, sequences, schedules and actions that need an approval, with `writes_on_success`. No seed draws it.
+    /// Devices also submit groups, sequences, schedules and actions that need an approval, with `writes_on_success`.
     Family,
     /// Half of the devices write and submit actions in private scopes, and the others must not learn of it. One seed in
     /// 16 runs a second time with it.
     Scopes,
-    /// Devices and the operator erase prefixes, delete scopes and remove a member. No seed draws it, and it does not combine
-    /// with `policy`.
+    /// Devices and the operator erase prefixes, delete scopes and remove a member. It does not combine with `policy`.
     Erasure,
 }
 
@@ -116,6 +115,24 @@ impl Kinds {
                 .map(|(kind, _)| kind),
         );
         Self(kinds)
+    }
+
+    /// Adds a subset of the kinds that [`Self::draw`] omits. It has a generator of its own, so that a seed with these kinds
+    /// in `--add-kinds` runs the same scenario.
+    pub fn add_features(&mut self, seed: u64) {
+        use Kind::*;
+        let mut random = SmallRng::seed_from_u64(!seed);
+        let gap_share = if self.contains(RestoreCycle) { 0.25 } else { 0.0 };
+        let shares =
+            [(Leaves, 0.5), (Family, 0.5), (Scopes, 0.5), (Erasure, 0.5), (Ledger, 0.3), (ArchiveGap, gap_share)];
+        self.0.extend(shares.into_iter().filter(|(_, share)| random.random_bool(*share)).map(|(kind, _)| kind));
+    }
+
+    /// Returns [`Kind::Policy`] with those of these kinds that it combines with.
+    pub fn list_with_policy(&self) -> Vec<Kind> {
+        use Kind::*;
+        let excluded = [Removal, DeviceRestore, DeviceCopy, DeviceDamage, Override, CombinedLoss, Deletion];
+        self.0.iter().copied().filter(|kind| !excluded.contains(kind)).chain([Policy]).collect()
     }
 
     pub fn contains(&self, kind: Kind) -> bool {

@@ -58,7 +58,7 @@ use std::{
 
 use anyhow::{Context as _, Result};
 use parking_lot::Mutex;
-use rand::{rngs::SmallRng, seq::IndexedRandom};
+use rand::{SeedableRng as _, rngs::SmallRng, seq::IndexedRandom};
 use serde::Serialize;
 
 pub use self::{kinds::Kind, scopes::Leak};
@@ -67,8 +67,8 @@ pub use self::{kinds::Kind, scopes::Leak};
 const MAX_LISTED_FAILURE_COUNT: usize = 20;
 /// One seed in this many also runs the scenario of the links, which simulates minutes.
 const LINK_SEED_INTERVAL: u64 = 16;
-/// One seed in this many runs a second time with [`Kind::Scopes`].
-const SCOPE_SEED_INTERVAL: u64 = 16;
+/// One seed in this many runs a second time: with [`Kind::Policy`] if `all_features` is set, or else with [`Kind::Scopes`].
+const SECOND_RUN_INTERVAL: u64 = 16;
 
 #[derive(clap::Args)]
 pub struct Command {
@@ -96,6 +96,10 @@ pub struct Options {
     /// The optional parts that every seed has in addition.
     #[arg(long, value_delimiter = ',', conflicts_with = "links")]
     pub add_kinds: Vec<Kind>,
+    /// Each seed also draws from `leaves`, `family`, `scopes`, `erasure`, `ledger` and `archive-gap`, and some lower the sizes
+    /// of rounds and batches. One in 16 runs a second time with `policy`.
+    #[arg(long, conflicts_with_all = ["kinds", "links"])]
+    pub all_features: bool,
     /// Runs only the scenario of slow links and changed addresses, for every seed.
     #[arg(long, conflicts_with = "kinds")]
     pub links: bool,
@@ -171,12 +175,17 @@ fn run_scenarios(seed: u64, options: &Options) -> Result<(u64, Counts)> {
         trace_hash ^= link_hash;
         link_counts.into_iter().for_each(|(name, count)| *counts.entry(name).or_default() += count);
     }
-    if seed % SCOPE_SEED_INTERVAL == SCOPE_SEED_INTERVAL / 2 && options.kinds.is_none() && options.add_kinds.is_empty()
+    if seed % SECOND_RUN_INTERVAL == SECOND_RUN_INTERVAL / 2 && options.kinds.is_none() && options.add_kinds.is_empty()
     {
-        let options = Options { add_kinds: vec![Kind::Scopes], ..options.clone() };
-        let (scope_hash, scope_counts) = scenario::run_scenario(seed, &options).context("with --add-kinds scopes")?;
-        trace_hash ^= scope_hash;
-        scope_counts.into_iter().for_each(|(name, count)| *counts.entry(name).or_default() += count);
+        let (options, description) = if options.all_features {
+            let kinds = Some(kinds::Kinds::draw(&mut SmallRng::seed_from_u64(seed)).list_with_policy());
+            (Options { kinds, all_features: false, ..options.clone() }, "in the run with the kind policy")
+        } else {
+            (Options { add_kinds: vec![Kind::Scopes], ..options.clone() }, "with --add-kinds scopes")
+        };
+        let (second_hash, second_counts) = scenario::run_scenario(seed, &options).context(description)?;
+        trace_hash ^= second_hash;
+        second_counts.into_iter().for_each(|(name, count)| *counts.entry(name).or_default() += count);
     }
     if options.kinds.is_none() {
         let (register_hash, register_counts) =

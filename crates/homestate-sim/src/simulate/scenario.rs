@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeMap,
     hash::{DefaultHasher, Hasher as _},
+    num::{NonZeroU64, NonZeroUsize},
 };
 
 use anyhow::{Result, bail, ensure};
@@ -24,6 +25,10 @@ use super::{
 
 const STEP_COUNT: usize = 400;
 const DRAIN_TIMEOUT_MS: u64 = 120_000;
+/// With [`Options::all_features`], a round is full after one step in one seed in this many.
+const SMALL_ROUND_INTERVAL: u64 = 7;
+/// Likewise for a batch and one transaction.
+const SMALL_BATCH_INTERVAL: u64 = 5;
 
 pub(super) struct Scenario {
     pub random: SmallRng,
@@ -52,14 +57,21 @@ impl Scenario {
         let drawn_kinds = Kinds::draw(&mut random);
         let mut kinds = options.kinds.as_ref().map_or(drawn_kinds, |kinds| Kinds(kinds.iter().copied().collect()));
         kinds.0.extend(&options.add_kinds);
+        let (mut max_round_bytes, mut max_batch_bytes) = (options.max_round_bytes, options.max_batch_bytes);
+        if options.all_features {
+            kinds.add_features(seed);
+            max_round_bytes = max_round_bytes.or(seed.is_multiple_of(SMALL_ROUND_INTERVAL).then_some(NonZeroU64::MIN));
+            max_batch_bytes =
+                max_batch_bytes.or(seed.is_multiple_of(SMALL_BATCH_INTERVAL).then_some(NonZeroUsize::MIN));
+        }
         if options.trace {
-            eprintln!("{kinds:?}");
+            eprintln!("{kinds:?}, max_round_bytes {max_round_bytes:?}, max_batch_bytes {max_batch_bytes:?}");
         }
         let mut cloud = Cloud::new(random.random(), &kinds);
-        if let Some(max_round_bytes) = options.max_round_bytes {
+        if let Some(max_round_bytes) = max_round_bytes {
             cloud.settings.limits.max_round_bytes = max_round_bytes.get();
         }
-        cloud.settings.max_batch_bytes = options.max_batch_bytes.map_or(usize::MAX, usize::from);
+        cloud.settings.max_batch_bytes = max_batch_bytes.map_or(usize::MAX, usize::from);
         cloud.settings.max_entry_bytes = options.max_entry_bytes.unwrap_or(usize::MAX);
         let create_household = |id| {
             let mut household = Household::new(id, random.random(), kinds.clone(), options.trace);

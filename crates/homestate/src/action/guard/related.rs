@@ -140,6 +140,10 @@ impl RelatedGuards {
 
     /// Keeps the device's other stores from deciding an action until [`Self::unlock_index`].
     pub fn lock_index(&mut self, store: &Store) -> Result<()> {
+        // Each action of a group calls it within one step, and reading the locked index would wait for this lock.
+        if self.index_lock.is_some() {
+            return Ok(());
+        }
         let holders = self.list_holders(store)?;
         if !holders.is_empty() {
             let state = GuardState { sequence: u64::MAX, ..GuardState::default() };

@@ -1,11 +1,17 @@
 //! Several holders of one device, whose guards are on one machine.
 
-use std::{io, path::Path, sync::Arc};
+use std::{
+    io,
+    path::Path,
+    sync::{Arc, mpsc},
+    time::Duration,
+};
 
 use homestate::{
     Options,
     action::{
-        Action, Executor, FileGuard, GuardState, HolderId, MemoryGuard, OnUnavailable, Outcome, Reason, RollbackGuard,
+        Action, ActionGroup, Executor, FileGuard, GuardState, HolderId, MemoryGuard, OnUnavailable, Outcome, Reason,
+        RollbackGuard,
     },
 };
 
@@ -167,4 +173,17 @@ fn copy_with_another_guard_directory_keeps_reading_the_guard_of_its_original() {
     std::fs::rename(&hidden, &first).unwrap();
     assert_committed(&world.submit(WATCH, Action::new("door", "timer")));
     assert_eq!(open_store(&copy, &second).get_action_status("door").unwrap().outcome, Some(Outcome::Unknown));
+}
+
+#[test]
+fn store_with_another_holder_submits_a_group() {
+    let (world, directory) = (World::create(), tempfile::tempdir().unwrap());
+    // The store's earlier guard is in memory, so it becomes a new holder, with a holder index that is a locked file.
+    let options = Options { guard: Arc::new(FileGuard::new(directory.path())), ..Options::default() };
+    let store = world.get_store(WATCH).copy_to_memory(&options).unwrap();
+    let actions = vec![Action::new("flight", "book"), Action::new("hotel", "book")];
+    let (sender, receiver) = mpsc::channel();
+    std::thread::spawn(move || sender.send(store.submit_group(ActionGroup { group_id: "trip".into(), actions })));
+    let status = receiver.recv_timeout(Duration::from_secs(60)).expect("the submission waits for its own lock");
+    assert_eq!(status.unwrap().actions.len(), 2);
 }

@@ -1,0 +1,1 @@
+"""A black-box audit: `recorder` drives the real programs under faults, and `checks` judges the record."""

@@ -1,0 +1,157 @@
+"""One household's events, with the indexes and the fault intervals that the checks share."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from functools import cached_property
+
+from ..record import Event, Json, group_events
+from ..scenario import CLOUD, PRIVATE_SCOPE, get_scope
+from ..values import get_value_ids
+
+Violations = Iterator[str]
+
+
+def has_one_epoch(event: Event) -> bool:
+    """Returns whether the replica kept its data during the request."""
+    return bool(event["epoch"] == event["end_epoch"])
+
+
+def describe_event(event: Event) -> str:
+    return f"{event['client']} from {event['start']:.3f} to {event['end']:.3f}"
+
+
+def summarize_status(status: Json | None) -> tuple[object, ...] | None:
+    return (status["state"], status["outcome"], status["charged"]) if status else None
+
+
+class History:
+    def __init__(self, events: list[Event]) -> None:
+        self.events = group_events(events, "type")
+        self.finals = {event["replica"]: event for event in self.events["final"]}
+        self.has_final_state = bool(self.events["node_files"])
+        self.submissions = {event["action"]["request_id"]: event for event in self.events["submission"]}
+        # By request id.
+        self.decisions, self.effects, self.reports, self.refunds, self.answers = (
+            group_events(self.events[name], "request_id")
+            for name in ("decision", "effect", "report", "refund", "answer")
+        )
+
+    @cached_property
+    def owner_final(self) -> Event:
+        return next(final for final in self.finals.values() if final["role"] == "owner")
+
+    @cached_property
+    def final_items(self) -> Json:
+        """The cloud's items, and the owner's of the private scope."""
+        items = {
+            key: versions for key, versions in self.owner_final["items"].items() if get_scope(key) == PRIVATE_SCOPE
+        }
+        return {**items, **self.finals[CLOUD]["items"]}
+
+    @cached_property
+    def final_actions(self) -> Json:
+        """The cloud's statuses by request id, and the owner's of the private scope."""
+        actions = {
+            name: status for name, status in self.owner_final["actions"].items() if status["scope"] == PRIVATE_SCOPE
+        }
+        return {**actions, **self.finals[CLOUD]["actions"]}
+
+    @cached_property
+    def commits(self) -> dict[str, Event]:
+        """The submissions of the actions that are committed in the end."""
+        return {
+            request_id: submission
+            for request_id, submission in self.submissions.items()
+            if self.final_actions.get(request_id, {}).get("state") == "committed"
+        }
+
+    def iterate_commits(self, purpose: str | None = None) -> Iterator[tuple[str, Event, Json]]:
+        """Yields the request id, the submission and the final status."""
+        for request_id, submission in self.commits.items():
+            if purpose in (None, submission["purpose"]):
+                yield request_id, submission, self.final_actions[request_id]
+
+    def find_first_decision(self, request_id: str, *states: str) -> Event | None:
+        return next((event for event in self.decisions[request_id] if event["status"]["state"] in states), None)
+
+    def get_wall_time_ms(self, time: float) -> float:
+        return 1000 * float(time + self.events["clock"][0]["offset_s"])
+
+    def find_loss_window(self, replica: str | None, start: float, end: float, fault: str | None = None) -> Event | None:
+        """Returns a loss window of `replica`, or of any device if that is None, which overlaps the interval."""
+        for window in self.events["loss_window"]:
+            is_selected = window["replica"] == replica if replica else window["replica"] != CLOUD
+            if is_selected and start <= window["end"] and end >= window["start"] and fault in (None, window["fault"]):
+                return window
+        return None
+
+    def is_in_loss_window(self, event: Event, fault: str | None = None) -> bool:
+        return self.find_loss_window(event["replica"], event["start"], event["end"], fault) is not None
+
+    def is_near_damage(self, event: Event) -> bool:
+        """A repair may upload a write again under a new version."""
+        return self.is_in_loss_window(event, "damage_store")
+
+    def is_near_restore(self, start: float, end: float) -> bool:
+        return any(start <= restore["end"] + 1 and end >= restore["start"] - 5 for restore in self.events["restore"])
+
+    def may_lose_write(self, event: Event) -> bool:
+        """Returns whether a fault may have destroyed the only copy of what `event` wrote or read."""
+        return any(
+            window["replica"] == event["replica"]
+            and window["fault"] != "copy_store"
+            and not window.get("is_correctable")
+            and event["end"] >= window["start"]
+            and event["start"] <= window.get("stop_time", window["end"])
+            for window in self.events["loss_window"]
+        )
+
+    def iterate_action_writes(self) -> Iterator[Event]:
+        for request_id, submission in self.submissions.items():
+            if "value" in submission:
+                end = max((event["end"] for event in self.decisions[request_id]), default=submission["end"] + 10)
+                write = submission | {
+                    "keys": [submission["key"]],
+                    "end": end,
+                    "version": None,
+                    "is_acknowledged": False,
+                }
+                is_committed = request_id in self.commits
+                is_uncertain = is_committed or request_id not in self.final_actions or self.is_in_loss_window(write)
+                yield write | {"is_committed": is_committed, "is_uncertain": is_uncertain}
+
+    @cached_property
+    def writes(self) -> list[Event]:
+        """The plain writes and those of actions. One `is_durable` if it must survive, and `is_possible` if it may."""
+        durable_values = {value for versions in self.final_items.values() for value in get_value_ids(versions)}
+        for read in self.events["read"]:
+            if not self.may_lose_write(read):
+                durable_values.update(*map(get_value_ids, read["items"].values()))
+        writes = []
+        for write in (*self.events["write"], *self.iterate_action_writes()):
+            is_saved = write["is_acknowledged"] and not self.may_lose_write(write)
+            is_durable = is_saved or write.get("is_committed", False) or write["value"] in durable_values
+            is_possible = write["is_acknowledged"] or write["is_uncertain"]
+            writes.append(write | {"is_durable": is_durable, "is_possible": is_possible})
+        return writes
+
+    @cached_property
+    def writes_by_value(self) -> dict[str, Event]:
+        return {write["value"]: write for write in self.writes if write["value"]}
+
+    def list_writes(self, *prefixes: str) -> list[Event]:
+        return [write for write in self.writes if write["keys"][0].startswith(prefixes)]
+
+    def list_reads(self, *prefixes: str) -> list[Event]:
+        return [read for read in self.events["read"] if read["key"].startswith(prefixes)]
+
+    @cached_property
+    def complete_syncs(self) -> defaultdict[str, list[Event]]:
+        """By replica, the syncs with the cloud that completed while neither side lost data."""
+        syncs = [
+            sync
+            for sync in self.events["sync"]
+            if sync["is_complete"] and not sync["is_peer"] and not self.is_in_loss_window(sync)
+            if has_one_epoch(sync) and sync["cloud_epoch"] == sync["end_cloud_epoch"]
+        ]
+        return group_events(syncs, "replica")

@@ -1,0 +1,1 @@
+"""Runs a cluster, devices, clients and faults, and writes the record."""

@@ -1,0 +1,1 @@
+"""The operations of clients, one module for each feature."""

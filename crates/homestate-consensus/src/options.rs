@@ -46,7 +46,7 @@ pub struct Options {
     pub max_snapshot_count: usize,
     /// A node whose WAL syncs persistently take longer, and 4 times as long as a peer's, gives up leadership.
     pub slow_sync_ms: u64,
-    /// A node whose median round trip to its peers is persistently longer, and 4 times a peer's, gives up leadership.
+    /// A node whose round trip to the nearest other zone is persistently longer, and 4 times a peer's, gives up leadership.
     pub slow_round_trip_ms: u64,
     /// The longest stop of all nodes after which cluster time follows the wall clocks without `cluster confirm-clock`.
     pub max_downtime_ms: u64,

@@ -9,7 +9,7 @@ use rand::{Rng, rngs::SmallRng, seq::IndexedRandom};
 
 use super::{
     ClusterClock, Header, Lane, LogReader, Message, Output, Packet, PeerIdentity, Reply, RequestId, Time, WalOperation,
-    admission::BulkBudget, clock::MemberClocks, fencing::ForeignPeer, peers::Peers,
+    admission::BulkBudget, catch_up::CatchUpWindow, clock::MemberClocks, fencing::ForeignPeer, peers::Peers,
 };
 use crate::{
     ClusterMap, DiskIdentity, Leader, METADATA_SHARD, NodeId, NodeState, Options, Result, ShardId, StateMachineHealth,
@@ -105,6 +105,7 @@ pub(super) struct Context {
     pub foreign_peers: BTreeMap<NodeId, ForeignPeer>,
     pub wal: WalQueue,
     pub bulk: BulkBudget,
+    pub catch_ups: CatchUpWindow,
     pub health: StateMachineHealth,
     pub disk_allowance_bytes: Option<u64>,
     /// The state machine's value at the last tick, less the entries that were accepted since.

@@ -47,6 +47,8 @@ pub(super) struct Follower {
     pub timed_out_index: Option<u64>,
     /// The last index and the bytes of the large appends that are not acknowledged.
     large_appends: Option<(u64, u64)>,
+    /// It waits for the node's [window](super::catch_up).
+    pub waiting_append: Option<Box<RaftMessage>>,
 }
 
 /// Empty unless the replica leads.
@@ -80,6 +82,15 @@ impl Followers {
                 Some((last_index, (known_bytes + payload_bytes as u64).min(MAX_ENTRY_BYTES as u64)));
         }
         follower.large_appends.is_some()
+    }
+
+    /// `message` replaces an append that is still waiting.
+    pub fn queue_catch_up_append(&mut self, message: RaftMessage, context: &mut Context) {
+        let (shard, id) = (message.shard, message.to);
+        if self.by_id.get_mut(&id).is_some_and(|follower| follower.waiting_append.replace(Box::new(message)).is_none())
+        {
+            context.catch_ups.enqueue_follower(shard, id);
+        }
     }
 
     /// Payloads after this index may still be sent to a live follower.
@@ -159,9 +170,10 @@ impl Followers {
         }
     }
 
-    /// Sends an append, which also tells the follower who leads.
+    /// Sends an append, which also tells the follower who leads, unless one of a catch-up is on its way.
     pub fn send_probe(&mut self, raft: &mut RaftGroup, id: ReplicaId, context: &Context) {
-        if self.get_follower_mut(raft, id).is_some() && context.peers.is_reachable(id.get_node()) {
+        let is_due = self.get_follower_mut(raft, id).is_some_and(|(follower, _)| follower.waiting_append.is_none());
+        if is_due && !context.catch_ups.is_unanswered(raft.shard, id) && context.peers.is_reachable(id.get_node()) {
             raft.send_probe(id);
         }
     }
@@ -169,7 +181,7 @@ impl Followers {
     /// Assumes that the appends in flight are lost.
     pub fn suspend_replication(&mut self, raft: &mut RaftGroup, id: ReplicaId) {
         let Some((follower, _)) = self.get_follower_mut(raft, id) else { return };
-        (follower.stall, follower.has_replied) = (None, false);
+        (follower.stall, follower.has_replied, follower.waiting_append) = (None, false, None);
         raft.suspend_replication(id);
         self.update_window(raft, id);
     }
@@ -182,7 +194,8 @@ impl Followers {
         }
         let (last_index, commit_index) = (raft.get_last_index(), raft.get_commit_index());
         let Some((follower, progress)) = self.get_follower_mut(raft, id) else { return false };
-        if progress.state == ReplicationState::Snapshot {
+        if progress.state == ReplicationState::Snapshot || follower.waiting_append.is_some() {
+            follower.stall = None;
             return true;
         }
         if progress.matched_index == last_index && progress.state == ReplicationState::Replicate {

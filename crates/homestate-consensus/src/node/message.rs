@@ -42,7 +42,7 @@ pub struct Header {
     /// The sender's monotonic clock, and the recipient's as the sender echoes it.
     pub sent_ms: u64,
     pub echo_ms: Option<u64>,
-    /// The median round trip to the sender's peers, once it is known.
+    /// The round trip to the sender's nearest peer in another zone, once it is known.
     pub round_trip_ms: Option<u64>,
     /// Counts the sender's live packets to the recipient from 1. It is 0 on another lane, and to a peer that is not known.
     pub packet_number: u64,

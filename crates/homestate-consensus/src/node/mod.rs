@@ -8,6 +8,7 @@ mod adapter;
 mod admission;
 mod balancer;
 mod bootstrap;
+mod catch_up;
 mod clock;
 mod context;
 mod dead_nodes;
@@ -127,6 +128,7 @@ impl Node {
             options: config.options,
             wal: Default::default(),
             bulk: Default::default(),
+            catch_ups: Default::default(),
             health: Default::default(),
             disk_allowance_bytes: None,
             usable_disk_bytes: state_machine.get_usable_disk_bytes(),
@@ -205,6 +207,7 @@ impl Node {
         self.replicas.update_disk_allowances(state_machine, &mut self.context);
         self.context.update_clock();
         self.context.peers.update_network_health(now_ms, &self.context.map, self.context.node);
+        self.context.catch_ups.tick(self.context.peers.latest_round_trip_ms, now_ms);
         let mut active_shards = std::mem::take(&mut self.replicas.active_shards);
         while let Some(shard) = active_shards.pop_first() {
             if let Some(replica) = self.replicas.by_shard.get_mut(&shard) {
@@ -237,7 +240,7 @@ impl Node {
             self.context.request_clock_samples();
         }
         self.context.outputs.extend(self.context.peers.list_stuck_peers(now_ms).into_iter().map(Output::Reconnect));
-        let monitored = self.context.peers.table.iter().filter(|(_, peer)| peer.is_monitored());
+        let monitored = self.context.peers.table.iter().filter(|(_, peer)| peer.needs_heartbeat());
         for node in monitored.map(|(node, _)| node).chain(&self.context.peers.closed_port_nodes) {
             self.context.outbox.entry((*node, Lane::Live)).or_default();
         }
@@ -361,6 +364,7 @@ impl Node {
         if has_leadership_change {
             self.replicas.broadcast_leader_list(&mut self.context);
         }
+        self.replicas.send_catch_up_appends(&mut self.context);
         self.context.emit_io();
         if std::mem::replace(&mut self.published_clock, self.context.clock) != self.context.clock {
             // First, so that the time is current when a new leadership is announced.

@@ -12,9 +12,10 @@ use crate::{ClusterMap, NodeId, NodeInfo, options::RECONNECT_TIMEOUT_COUNT};
 const EXPIRY_TIMEOUT_COUNT: u64 = 10;
 /// A peer that has been unreachable for this many peer timeouts is lost to every other node too, unless a link is cut.
 const LOST_TIMEOUT_COUNT: u64 = 2;
-/// A peer that has answered after a timeout gets this many times as long for `STALL_MEMORY_MS`. A failover restarts its
-/// shards' sessions, so on a congested network each false one causes more.
+/// On a congested network, a peer that has stalled gets this many times as long. A failover restarts its shards' sessions,
+/// so there each false one causes more.
 const STALL_TIMEOUT_FACTOR: u64 = 3;
+/// A stall, which is an answer after a timeout, counts for this long.
 const STALL_MEMORY_MS: u64 = 60_000;
 /// Bounds what a round trip adds to a timeout.
 const MAX_ROUND_TRIP_MS: u64 = 10_000;
@@ -31,8 +32,12 @@ pub(super) struct Peer {
     pub silence_ms: u64,
     /// For how long it has been unreachable, counted likewise.
     unreachable_ms: u64,
-    /// For how much longer its timeout is extended, counted likewise.
+    /// For how much longer its last stall counts, counted likewise.
     stall_memory_ms: u64,
+    /// The stall before that one still counted when it ended.
+    has_stalled_again: bool,
+    /// It has stalled, and so has another peer at another time. One node or zone that stalls is no congestion.
+    is_congested: bool,
     /// For how long its headers have reported a full disk.
     pub disk_full_ms: u64,
     /// The peer's wall clock minus this node's monotonic clock.
@@ -41,6 +46,8 @@ pub(super) struct Peer {
     packet_loss: PacketLoss,
     sent_packet_count: u64,
     is_needed: bool,
+    /// The last live header to it said so. Without one that revokes that, it would report this node as lost.
+    is_asked_for_heartbeats: bool,
     /// A peer is presumed reachable when monitoring begins.
     is_unreachable: bool,
     reachable_since_ms: u64,
@@ -52,9 +59,13 @@ impl Peer {
         self.is_needed || self.header.requests_heartbeats
     }
 
-    /// What a recent stall adds to `timeout_ms`.
+    pub fn needs_heartbeat(&self) -> bool {
+        self.is_monitored() || self.is_asked_for_heartbeats
+    }
+
+    /// What congestion adds to `timeout_ms`.
     pub fn get_extension_ms(&self, timeout_ms: u64) -> u64 {
-        if self.stall_memory_ms > 0 { (STALL_TIMEOUT_FACTOR - 1) * timeout_ms } else { 0 }
+        if self.is_congested { (STALL_TIMEOUT_FACTOR - 1) * timeout_ms } else { 0 }
     }
 
     fn has_timed_out(&self, timeout_ms: u64) -> bool {
@@ -84,6 +95,8 @@ pub(super) struct Peers {
     timeout_ms: u64,
     /// As in [`Header`], at the last tick.
     pub round_trip_ms: Option<u64>,
+    /// The same from the peers' latest samples, with no allowance for distance.
+    pub latest_round_trip_ms: u64,
     pub loss_count: u64,
     pub lost_peer_bits: u64,
     /// `round_trip_ms` at each recent tick, with its time, the newest first.
@@ -99,6 +112,7 @@ impl Peers {
             is_own_port_closed: false,
             timeout_ms,
             round_trip_ms: None,
+            latest_round_trip_ms: 0,
             loss_count: 0,
             lost_peer_bits: 0,
             recent_round_trips_ms: Default::default(),
@@ -124,6 +138,13 @@ impl Peers {
     pub fn get_uptime_ms(&self, node: NodeId, now_ms: u64) -> Option<u64> {
         let peer = self.table.get(&node).filter(|peer| !peer.is_unreachable && peer.header.boot_id != 0)?;
         Some(now_ms - peer.reachable_since_ms)
+    }
+
+    /// Whether `node` keeps stalling by itself, so that each shard that returned to it would fail over again.
+    pub fn is_flapping(&self, node: NodeId) -> bool {
+        self.table
+            .get(&node)
+            .is_some_and(|peer| peer.has_stalled_again && peer.stall_memory_ms > 0 && !peer.is_congested)
     }
 
     pub fn list_monitored(&self) -> Vec<NodeId> {
@@ -171,7 +192,7 @@ impl Peers {
             }
             let stall_range_ms = self.timeout_ms..EXPIRY_TIMEOUT_COUNT * self.timeout_ms;
             if peer.is_monitored() && stall_range_ms.contains(&peer.silence_ms) {
-                peer.stall_memory_ms = STALL_MEMORY_MS;
+                (peer.has_stalled_again, peer.stall_memory_ms) = (peer.stall_memory_ms > 0, STALL_MEMORY_MS);
             }
         } else {
             (peer.packet_loss, peer.stall_memory_ms) = (PacketLoss::default(), 0);
@@ -223,9 +244,12 @@ impl Peers {
     /// Returns the peers that became unreachable.
     pub fn advance_silence(&mut self, elapsed_ms: u64) -> Vec<NodeId> {
         let mut timed_out = Vec::new();
+        let memories_ms = || self.table.values().map(|peer| peer.stall_memory_ms).filter(|memory_ms| *memory_ms > 0);
+        let is_congested = memories_ms().max() > memories_ms().min().map(|memory_ms| memory_ms + self.timeout_ms);
         self.table.retain(|node, peer| {
             peer.silence_ms += elapsed_ms;
             peer.stall_memory_ms = peer.stall_memory_ms.saturating_sub(elapsed_ms);
+            peer.is_congested = is_congested && peer.stall_memory_ms > 0;
             peer.unreachable_ms = if peer.is_unreachable { peer.unreachable_ms + elapsed_ms } else { 0 };
             peer.disk_full_ms = if peer.header.is_disk_full { peer.disk_full_ms + elapsed_ms } else { 0 };
             if peer.is_monitored() && peer.has_timed_out(self.timeout_ms) && !peer.is_unreachable {
@@ -243,17 +267,24 @@ impl Peers {
         self.recent_round_trips_ms.iter().map(|(_, round_trip_ms)| *round_trip_ms).min().unwrap_or(0)
     }
 
-    /// Distance is no fault, so a third of the peer timeout is subtracted from a round trip to another region.
+    /// The node's round trip is that to its nearest peer in another zone. A median would depend on how many of its peers
+    /// are in each zone, which an outage changes. Distance is no fault, so a third of the peer timeout is subtracted from a round trip to another region.
     pub fn update_network_health(&mut self, now_ms: u64, map: &ClusterMap, own_node: NodeId) {
         self.table.values_mut().for_each(|peer| peer.packet_loss.expire_losses(now_ms));
         let monitored = || self.table.iter().filter(|(_, peer)| peer.is_monitored());
         let reachable = || monitored().map(|(_, peer)| peer).filter(|peer| !peer.is_unreachable);
         let get_region = |node| map.get_node(node).and_then(NodeInfo::get_region);
-        let round_trips_ms = monitored().filter(|(_, peer)| !peer.is_unreachable).filter_map(|(node, peer)| {
+        let get_zone = |node| map.get_node(node).map(|info| &info.zone);
+        let is_remote = |node: NodeId| get_zone(node) != get_zone(own_node);
+        let has_remote_peer = monitored().any(|(node, _)| is_remote(*node));
+        let measured =
+            || monitored().filter(|(node, peer)| !peer.is_unreachable && is_remote(**node) == has_remote_peer);
+        self.latest_round_trip_ms = measured().filter_map(|(_, peer)| peer.round_trip.latest_ms).min().unwrap_or(0);
+        let round_trips_ms = measured().filter_map(|(node, peer)| {
             let allowance_ms = if get_region(*node) == get_region(own_node) { 0 } else { self.timeout_ms / 3 };
             Some(peer.round_trip.get_estimate_ms()?.saturating_sub(allowance_ms))
         });
-        self.round_trip_ms = find_lower_median(round_trips_ms);
+        self.round_trip_ms = round_trips_ms.min();
         self.loss_count = find_lower_median(reachable().map(|peer| peer.header.recipient_loss_count)).unwrap_or(0);
         let round_trip_ms = self.round_trip_ms.unwrap_or(0);
         let duration_ms = (2 * round_trip_ms).clamp(SUSTAINED_MS, MAX_ROUND_TRIP_MS);
@@ -287,6 +318,7 @@ impl Peers {
     /// Completes `header` with the fields that depend on the recipient.
     pub fn address_header(&mut self, node: NodeId, lane: Lane, header: Header) -> Header {
         let packet_number = self.table.get_mut(&node).filter(|_| lane == Lane::Live).map_or(0, |peer| {
+            peer.is_asked_for_heartbeats = peer.is_needed;
             peer.sent_packet_count += 1;
             peer.sent_packet_count
         });

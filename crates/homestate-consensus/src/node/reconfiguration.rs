@@ -40,6 +40,8 @@ impl Replica {
     /// Returns whether the membership or the leader differs from the placement.
     pub fn tick_reconfiguration(&mut self, context: &mut Context) -> bool {
         start_witnesses(self, context);
+        // `raft` then repeats the request of a transfer in progress, which a lossy leader may have lost.
+        self.raft.abort_transfer();
         if advance_transfer(self, context) || !self.is_witness && !self.may_change_membership() {
             return true;
         }

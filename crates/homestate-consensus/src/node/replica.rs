@@ -18,8 +18,10 @@ use super::{
 };
 use crate::{CommittedEntry, Error, Leader, METADATA_SHARD, ReplicaId, Result, ShardId};
 
-/// Larger appends are dropped while the state machine is backlogged, and use the background lane in a catch-up.
+/// Larger appends are dropped while the state machine is backlogged.
 const SMALL_APPEND_BYTES: usize = 16 << 10;
+/// In a catch-up, appends above this fraction of `max_message_bytes` use the background lane.
+const CATCH_UP_APPEND_DIVISOR: usize = 16;
 /// Appends are dropped while this much waits for the WAL. The leader retransmits them.
 const MAX_WAL_QUEUE_BYTES: usize = 64 << 20;
 
@@ -174,6 +176,9 @@ impl Replica {
             return self.recovery.add_contact(message.from.get_node());
         }
         let (kind, from) = (message.kind, message.from);
+        if kind == RaftMessageKind::AppendReply {
+            context.catch_ups.record_reply(self.shard, from);
+        }
         match kind {
             RaftMessageKind::Append => {
                 let payload_bytes = message.get_payload_bytes();
@@ -311,12 +316,15 @@ impl Replica {
 
     fn send_raft_message(&mut self, message: RaftMessage, write_sequence: u64, context: &mut Context) {
         let node = message.to.get_node();
-        let is_background = self.followers.track_large_append(&self.raft, &message, context)
-            || message.get_payload_bytes() > SMALL_APPEND_BYTES && self.followers.is_catching_up(message.to);
-        if is_background && write_sequence <= context.wal.durable_sequence {
-            context.send_on_lane(node, Lane::Background, Message::Raft(message));
-        } else {
+        let is_large = self.followers.track_large_append(&self.raft, &message, context);
+        let is_catch_up = message.get_payload_bytes() > context.options.max_message_bytes / CATCH_UP_APPEND_DIVISOR
+            && self.followers.is_catching_up(message.to);
+        if !is_large && !is_catch_up || write_sequence > context.wal.durable_sequence {
             context.send_after_write(write_sequence, node, Message::Raft(message));
+        } else if !is_large && self.membership.has_quorum(|voter| self.is_member_ready(voter)) {
+            self.followers.queue_catch_up_append(message, context);
+        } else {
+            context.send_on_lane(node, Lane::Background, Message::Raft(message));
         }
     }
 

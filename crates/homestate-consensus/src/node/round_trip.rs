@@ -12,6 +12,7 @@ pub(super) struct RoundTrip {
     echo_offset_ms: Option<i64>,
     /// The start of each period with its shortest sample, newest first.
     periods: VecDeque<(u64, u64)>,
+    pub latest_ms: Option<u64>,
 }
 
 impl RoundTrip {
@@ -24,6 +25,7 @@ impl RoundTrip {
     pub fn record_packet(&mut self, sent_ms: u64, echo_ms: Option<u64>, now_ms: u64) {
         self.echo_offset_ms = Some((sent_ms as i64).wrapping_sub(now_ms as i64));
         let Some(sample_ms) = echo_ms.map(|echo_ms| now_ms.saturating_sub(echo_ms)) else { return };
+        self.latest_ms = Some(sample_ms);
         match self.periods.front_mut().filter(|(start_ms, _)| now_ms - start_ms < PERIOD_MS) {
             Some((_, shortest_ms)) => *shortest_ms = sample_ms.min(*shortest_ms),
             None => {

@@ -40,6 +40,7 @@ pub(super) fn start_due_transfer(
     let leadership = leader.leadership.as_ref().expect("checked by the caller");
     let is_stable = leadership.ready_since_ms.is_some_and(|since_ms| now_ms - since_ms >= delay_ms)
         && context.peers.get_uptime_ms(node, now_ms) >= Some(delay_ms)
+        && !context.peers.is_flapping(node)
         && is_map_current
         // A return would stop the shard for several round trips, and add to the congestion.
         && leader.find_longest_round_trip_ms(context) < context.options.peer_timeout_ms

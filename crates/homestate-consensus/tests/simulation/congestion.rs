@@ -23,6 +23,14 @@ struct Outcome {
     committed_share: f64,
 }
 
+pub fn count_terms(world: &mut World) -> u64 {
+    let mut terms = BTreeMap::<_, u64>::new();
+    for replica in world.build_reports().into_iter().flat_map(|report| report.replicas) {
+        terms.entry(replica.shard).and_modify(|term| *term = replica.term.max(*term)).or_insert(replica.term);
+    }
+    terms.values().sum()
+}
+
 impl QueuedWorld {
     fn start(seed: u64) -> Self {
         let mut world = World::start(seed, MAX_NODE_ID, SHARD_COUNT, Options::default());
@@ -32,17 +40,9 @@ impl QueuedWorld {
         Self { world, queues: BTreeMap::new() }
     }
 
-    fn count_terms(&mut self) -> u64 {
-        let mut terms = BTreeMap::<_, u64>::new();
-        for replica in self.world.build_reports().into_iter().flat_map(|report| report.replicas) {
-            terms.entry(replica.shard).and_modify(|term| *term = replica.term.max(*term)).or_insert(replica.term);
-        }
-        terms.values().sum()
-    }
-
     /// `get_delay_ms` takes a sender and the time since the call.
     fn run_for(&mut self, duration_ms: u64, mut get_delay_ms: impl FnMut(&mut World, NodeId, u64) -> u64) -> Outcome {
-        let (initial_term_count, mut requests) = (self.count_terms(), Vec::new());
+        let (initial_term_count, mut requests) = (count_terms(&mut self.world), Vec::new());
         for elapsed_ms in (0..duration_ms).step_by(STEP_MS as usize) {
             let world = &mut self.world;
             world.run_for(STEP_MS);
@@ -65,7 +65,7 @@ impl QueuedWorld {
         }
         let committed = requests.iter().flatten().filter(|id| matches!(self.world.replies.get(id), Some(Ok(_))));
         let committed_share = committed.count() as f64 / requests.len() as f64;
-        Outcome { term_count: self.count_terms() - initial_term_count, committed_share }
+        Outcome { term_count: count_terms(&mut self.world) - initial_term_count, committed_share }
     }
 }
 
@@ -112,4 +112,35 @@ fn elections_on_a_slow_network_need_few_terms() {
     });
     println!("{outcome:?}");
     assert!(outcome.term_count <= u64::from(SHARD_COUNT) && outcome.committed_share > 0.95, "{outcome:?}");
+}
+
+/// Pauses `nodes` for longer than the peer timeout, and runs until their shards could have returned.
+fn stall_nodes(world: &mut World, nodes: &[NodeId]) {
+    nodes.iter().for_each(|node| world.set_paused(*node, true));
+    world.run_for(700);
+    nodes.iter().for_each(|node| world.set_paused(*node, false));
+    world.run_for(9_000);
+}
+
+#[test]
+fn node_or_zone_that_has_stalled_fails_over_after_one_timeout() {
+    for nodes in [&[1][..], &[1, 4]] {
+        let mut world = World::start(1, 6, 24, Options::default());
+        stall_nodes(&mut world, nodes);
+        let shard = (0..24).find(|shard| world.get_leader(*shard).node == 1).expect("its shards have returned");
+        nodes.iter().for_each(|node| world.cut_power(*node));
+        let wait_ms = world.commit_entry(shard, 8);
+        assert!(wait_ms <= 420, "{wait_ms} ms for {nodes:?}");
+    }
+}
+
+#[test]
+fn node_that_keeps_stalling_leads_nothing_until_that_ends() {
+    let mut world = World::start(1, 6, 24, Options::default());
+    (0..2).for_each(|_| stall_nodes(&mut world, &[1]));
+    let term_count = count_terms(&mut world);
+    (0..8).for_each(|_| stall_nodes(&mut world, &[1]));
+    assert_eq!(count_terms(&mut world), term_count);
+    assert!((0..24).all(|shard| world.get_leader(shard).node != 1));
+    world.wait_until_settled();
 }

@@ -14,6 +14,7 @@ mod placement;
 mod randomized;
 mod recovery;
 mod recreation;
+mod region_loss;
 mod regions;
 mod returning_nodes;
 mod rollbacks;

@@ -4,8 +4,8 @@ A leader in a zone whose packets were delayed by 200 ms kept its shards, because
 So did a leader that had lost one of its two followers to a cut link, although devices at that follower could not be
 relayed to it. Everything here was tried in the consensus simulation only: six nodes, three zones, 24 shards.
 
-Each header now echoes the peer's clock, which gives a round trip per peer at no extra packet. A node publishes the lower
-median over its peers, so one slow zone raises only its own nodes' figures, and a bit per peer that it has lost.
+Each header now echoes the peer's clock, which gives a round trip per peer at no extra packet. A node published the lower
+median over its peers ([now the minimum over other zones](gate-tail.md)), so one slow zone raises only its own nodes' figures, and a bit per peer that it has lost.
 
 | Option | Result |
 |---|---|
@@ -23,7 +23,7 @@ flood of `LeaderReplaced` costs one message per pair of peers and failure; with 
 | Failure | Response |
 |---|---|
 | A slow disk: 8 syncs in a row over 15 ms, or one over 500 ms | The node hands over its leaderships, if it is 4 times worse than a peer. |
-| A median round trip above 50 ms for 1.4 s | The same. One to another [region](../docs/regions.md) counts 116 ms less. |
+| A round trip to the nearest other zone above 50 ms for 1.4 s | The same. One to another [region](../docs/regions.md) counts 116 ms less. |
 | 7 packet losses to most peers in 10 s, an unreachable device port, or a [full disk](../docs/operations.md#quotas-and-full-disks) | The same. A full node accepts no entries. |
 | The link to one voter is cut for 1 s | Leadership moves to a voter that reaches both. |
 

@@ -1,0 +1,42 @@
+# The gate's tail when a region is lost or returns
+
+## Problem
+
+In [the million's run](time-table.md), 93 online gate waits exceeded 2 s. The region's loss caused 1,247 elections and its return
+about 3,000, where each needs 576. Every election restarts its shard's sessions.
+
+## What that run's logs showed
+
+| Observation | Cause |
+|---|---|
+| Within 1.5 s of the loss, over 300 shards moved between the two surviving regions, in 100 to 150 ms each, and most moved back. One server went from 8 leaders to 22, against a mean of 12, and its machine had 48% of the slowest 0.1% of the reconnects | These were transfers, not timeouts. A node's round trip was the median over its peers. The run declared its regions as zones, and consecutive ids share a region, so after the loss the median was 2 ms on some nodes and 80 ms on others |
+| From 0.3 s after the return, survivors timed out on each other about 700 times a second | Presumably the catch-up: every shard sent 256 KiB at once |
+| Hundreds of timeouts between survivors at the loss | Harmless. A spare node's first answer needs a handshake, which takes over 350 ms at 80 ms |
+| That server finished 15 to 80 handshakes a second, and shed 100 to 470 | Two thirds of the returning devices hold an action, so an online device's new connection waited behind them, for up to 4 s |
+
+**Wrong guess:** that timeouts caused the elections at the loss. **Wrong model:** the first simulation gave node *n* the region
+*n* mod 3, as the other tests do, and showed no needless transfer even with 108 nodes. It needs consecutive ids in one region.
+
+## Changes
+
+The figures are from `tests/simulation/region_loss.rs` and `congestion.rs`, in simulated time. A node's packets share one queue.
+
+| Change | Case | Before | After | Needed |
+|---|---|---|---|---|
+| A node's round trip is that to its nearest peer in another zone | Terms at the loss, 216 nodes | 1,040 | 589 | 576 |
+| Catch-ups share one window for each node, which follows the round trip | Terms at the return, 9 nodes | 197 | 28 | 28 |
+| | Longest wait for a commit in it | 8.5 s | 0.6 s | |
+| The longer timeout needs stalls of two peers at different times. A node that stalls twice alone regains no shard for a minute | Failover of a node that has just stalled | 1,075 ms | At most 420 ms | |
+| | Terms if every node's queue stalls every 5 s | 92 | 96 | |
+| A transfer repeats its request at each tick | Until a node with 50% loss leads nothing, worst of 24 seeds | 12 s | 5 s | |
+
+A node that no longer needs a peer now says so. Before, that peer reported it as lost.
+
+Two designs of the window failed:
+
+| Design | Terms, of 42 needed | Why |
+|---|---|---|
+| It grows by a quarter at each tick while the round trip is short | 150 | A queue shows in the round trip only after packets have passed it. By then the window was 11 |
+| Each follower records its unanswered append | 37, and some shards never returned | A duplicate probe freed the slot early, and the steady path's replies never did |
+
+A fixed rate was not built: no one rate suits both a LAN and a shared link between regions.

@@ -8,6 +8,7 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering},
     },
+    time::Duration,
 };
 
 use arc_swap::ArcSwap;
@@ -33,6 +34,9 @@ use crate::{
     outbox_index::OutboxIndex,
     shard_record::ShardRecord,
 };
+
+const LOCK_ATTEMPT_COUNT: usize = 100;
+const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The household logs of one node. Clones share it.
 ///
@@ -504,16 +508,17 @@ impl Node {
     }
 }
 
+/// A killed process keeps its lock until the kernel has freed its memory, which may outlast the start of its successor.
 fn lock_directory(directory: &Location) -> Result<File> {
     let path = directory.join("lock");
     let file = path.open_file(OpenMode::Create).with_path(&path)?;
-    match file.try_lock() {
-        Ok(()) => Ok(file),
-        Err(error) if error.kind() == ErrorKind::WouldBlock => {
-            Err(StorageError::Locked { path: directory.to_path_buf() })
+    for _ in 0..LOCK_ATTEMPT_COUNT {
+        match file.try_lock() {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => std::thread::sleep(LOCK_RETRY_INTERVAL),
+            result => return result.map(|()| file).with_path(&path),
         }
-        Err(error) => Err(error).with_path(&path),
     }
+    Err(StorageError::Locked { path: directory.to_path_buf() })
 }
 
 fn read_or_create_catalog(directory: &Location, households_directory: &Location) -> Result<Catalog> {

@@ -232,6 +232,18 @@ fn a_directory_has_one_owner() {
 }
 
 #[test]
+fn an_open_waits_for_an_owner_that_is_exiting() {
+    let directory = TempDir::new().unwrap();
+    let storage = Storage::open(directory.path(), build_manual_options()).unwrap();
+    std::thread::scope(|scope| {
+        let successor = scope.spawn(|| Storage::open(directory.path(), build_manual_options()));
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        drop(storage);
+        successor.join().unwrap().unwrap();
+    });
+}
+
+#[test]
 fn a_damaged_snapshot_leaves_the_shard_unchanged() {
     let (source_directory, directory) = (TempDir::new().unwrap(), TempDir::new().unwrap());
     let stream = read_stream(&create_household(source_directory.path()).0);

@@ -26,11 +26,15 @@ impl LengthWriter {
             repository.write_object(name, &length).await?;
         } else if self.has_if_match.is_none() {
             self.entity_tag = read_entity_tag(repository, &name).await?;
-            self.has_if_match = Some(self.probe_if_match(repository, &name, length).await?);
-            if self.has_if_match == Some(false) {
-                tracing::warn!("the backup store does not support If-Match; continuing without it");
+            // S3 also answers 400 to a stalled upload, and to every request with an expired token. So a refusal counts only
+            // if it repeats, and the write succeeds without the header.
+            let has_if_match = self.probe_if_match(repository, &name, length).await?
+                || self.probe_if_match(repository, &name, length).await?;
+            if !has_if_match {
                 repository.write_object(name, &length).await?;
+                tracing::warn!("the backup store does not support If-Match; continuing without it");
             }
+            self.has_if_match = Some(has_if_match);
         } else if let Err(error) = self.replace_object(repository, &name, length).await {
             if !is_conflict(&error) {
                 return Err(error.into());

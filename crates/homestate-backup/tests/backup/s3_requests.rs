@@ -26,6 +26,8 @@ struct Store {
     delayed_requests: Vec<Request>,
     /// The answer to every request with `If-Match`.
     if_match_status: Option<StatusCode>,
+    /// Only the next such request gets that answer.
+    is_if_match_status_transient: bool,
     /// The time that each `PUT` takes.
     write_delay: Duration,
 }
@@ -52,6 +54,7 @@ impl Store {
         }
         let expected_tag = headers.get("if-match").map(|tag| tag.to_str().unwrap().to_owned());
         if let Some(status) = self.if_match_status.filter(|_| expected_tag.is_some()) {
+            self.if_match_status.take_if(|_| self.is_if_match_status_transient);
             return status.into_response();
         }
         if headers.contains_key("if-none-match") && current.is_some()
@@ -169,6 +172,24 @@ async fn conflicts_are_not_taken_for_a_store_without_if_match() {
         let requests = std::mem::take(&mut store.lock().unwrap().delayed_requests);
         assert!(requests.iter().all(|(_, _, headers, _)| headers.contains_key("if-match")));
     }
+}
+
+#[tokio::test]
+async fn a_request_timeout_is_not_taken_for_a_store_without_if_match() {
+    let (store, repository) = start_store(Store {
+        fault_status: StatusCode::GATEWAY_TIMEOUT,
+        if_match_status: Some(StatusCode::BAD_REQUEST),
+        is_if_match_status_transient: true,
+        ..Store::default()
+    })
+    .await;
+    let mut writer = StreamWriter::new(repository);
+    writer.record_length().await.unwrap();
+    write_segment(&mut writer).await.unwrap();
+    store.lock().unwrap().fault_count = 1;
+    writer.record_length().await.unwrap();
+    let (_, _, headers, _) = store.lock().unwrap().delayed_requests.remove(0);
+    assert!(headers.contains_key("if-match"));
 }
 
 #[tokio::test]

@@ -75,6 +75,28 @@ async fn node_whose_wal_is_damaged_catches_up_and_votes_again() {
 }
 
 #[tokio::test]
+async fn service_request_that_meets_damage_at_the_leader_is_answered_after_the_repair() {
+    let cluster = Cluster::start_with(|options| options.shard_count = Some(1)).await;
+    let token = cluster.processes.get_directory().read_service_token().unwrap();
+    for is_forwarded in [false, true] {
+        let household = cluster.create_household().await;
+        cluster.connect(1, household, 1).await.put("a", VALUE).await.unwrap();
+        let (leader, follower) = cluster.find_leader_and_follower(household).await;
+        let directory = cluster.processes.get_directory().get_data_directory(leader).join("storage/households");
+        wait_until("a checkpoint has stored the value", async || {
+            let paths = fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap().path());
+            let is_household = |path: &PathBuf| path.file_stem().unwrap() == household.to_string().as_str();
+            paths.filter(is_household).map(|path| damage_values(&path)).sum::<usize>() > 0
+        })
+        .await;
+        let (node, path) =
+            (if is_forwarded { follower } else { leader }, format!("/v1/households/{household}/get?key=a"));
+        let (status, body) = cluster.send_http_get(node, &path, Some(&token)).await;
+        assert!(status == 200 && body.contains(str::from_utf8(VALUE).unwrap()), "{status}: {body}");
+    }
+}
+
+#[tokio::test]
 async fn idle_households_damaged_on_two_replicas_are_repaired_beside_an_empty_third() {
     let mut cluster = Cluster::start_with(|options| options.shard_count = Some(1)).await;
     let households = [cluster.create_household().await, cluster.create_household().await];

@@ -1,6 +1,6 @@
 //! A shard that this node leads, as backups and restores use it.
 
-use std::{path::Path, sync::Arc, time::Duration};
+use std::{path::Path, sync::Arc};
 
 use futures::FutureExt;
 use homestate_backup::{BackupError, ClusterId, LedShard, Result, ShardEntry};
@@ -12,8 +12,6 @@ use tokio::sync::OwnedMutexGuard;
 
 use super::setting::get_cluster_id;
 use crate::{Node, NodeResult, admin::ClientLease, state_machine::Entry};
-
-const REPAIR_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// In the cluster map: the highest term in which a recreated group of the shard has begun a restore.
 #[derive(Serialize, Deserialize)]
@@ -141,15 +139,7 @@ impl LedShard for NodeShard {
     }
 
     async fn wait_for_repair(&self, household: HouseholdId) -> Result<bool> {
-        while self.node.storage.list_damaged_households().contains(&household) {
-            self.node.require_led_term(self.shard).map_err(|error| self.build_interruption(error))?;
-            let has_failed = self.node.consensus.has_repair_failed(self.shard, household.suffix).await;
-            if has_failed.map_err(|error| self.build_interruption(error))? {
-                return Ok(false);
-            }
-            tokio::time::sleep(REPAIR_POLL_INTERVAL).await;
-        }
-        Ok(true)
+        self.node.wait_for_repair(household).await.map_err(|error| self.build_interruption(error))
     }
 
     async fn wait_until_archived(&self, household: HouseholdId, position: Position) -> Result<()> {

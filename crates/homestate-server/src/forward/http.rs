@@ -40,6 +40,7 @@ use super::{
     body::ForwardedBody,
     connect_to_node,
     port_probe::PortProbes,
+    repair_wait::{REPAIRED_HEADER, replace_damage_error},
     wait_for_leader_change,
 };
 use crate::{
@@ -68,7 +69,8 @@ impl HttpForwarder {
 }
 
 /// Middleware for routes with a `{household}` or `{shard}` parameter: the handler runs only at the leader.
-/// An idempotent request that a leader change interrupts runs again at the next leader.
+/// An idempotent request that a leader change interrupts runs again at the next leader, as does one that meets damage
+/// after the repair.
 pub(crate) async fn forward_to_leader(
     State(node): State<Arc<Node>>,
     mut request: Request,
@@ -91,7 +93,7 @@ pub(crate) async fn forward_to_leader(
         if node.get_led_term(household.shard).is_none() {
             return Ok(StatusCode::MISDIRECTED_REQUEST.into_response());
         }
-        let mut response = next.run(request).await;
+        let mut response = replace_damage_error(&node, household, next.run(request).await).await;
         if node.has_active_archive() {
             response.headers_mut().insert(ARCHIVE_HEADER, HeaderValue::from_static("active"));
         }
@@ -133,16 +135,21 @@ async fn run_at_leader(
     let (mut search, mut is_repeated) = (LeaderSearch::new(node, household.shard), false);
     loop {
         let leader = search.find_next().await?;
-        let response = if leader.node == node.get_id() {
-            next.clone().run(Request::from_parts(parts.clone(), body.clone().into())).await
+        let mut response = if leader.node == node.get_id() {
+            let response = next.clone().run(Request::from_parts(parts.clone(), body.clone().into())).await;
+            replace_damage_error(node, household, response).await
         } else {
             let result = send_request(node, household, leader, &parts, body.clone()).await;
             let Some(result) = result.transpose() else { continue };
             result.into_response()
         };
+        let is_repaired = response.headers_mut().remove(REPAIRED_HEADER).is_some() && !is_repeated;
         let is_interrupted = response.status() == StatusCode::SERVICE_UNAVAILABLE
             && crate::service_api::is_idempotent(parts.uri.path(), &body)
-            && search.confirm_leader_change().await;
+            && (is_repaired || search.confirm_leader_change().await);
+        if is_repaired {
+            search = LeaderSearch::new(node, household.shard);
+        }
         if !is_interrupted {
             return if is_repeated { check_repeated_response(response) } else { Ok(response) };
         }

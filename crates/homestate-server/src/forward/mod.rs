@@ -9,6 +9,7 @@ mod http;
 mod map_version;
 mod multiplex;
 mod port_probe;
+mod repair_wait;
 mod session;
 
 use std::{sync::Arc, time::Duration};

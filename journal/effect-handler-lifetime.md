@@ -17,5 +17,6 @@ The supervisor cannot get the exit code, so the outcome after a parent's death s
 there, which left the original bug open until the timeout: 60 s in which a report of `failed` frees the idempotency key. A
 file lock that the supervisor holds closes that window.
 
-A process that starts its own session escapes the timeout. One that a handler leaves in the background after it
+On Linux a handler is a subreaper, which survives its `exec`. So a descendant that daemonizes becomes its child, and the timeout finds
+it. Elsewhere a process that starts its own session escapes the timeout. One that a handler leaves in the background after it
 exits is not killed, because a timer is such a process.

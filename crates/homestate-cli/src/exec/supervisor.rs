@@ -130,6 +130,9 @@ pub async fn spawn_supervised(
         // The child announces itself, so that it is supervised even if the parent is killed during the spawn.
         handler.pre_exec(move || {
             check_result(libc::setsid())?;
+            // A descendant that daemonizes then becomes the handler's child, where `kill_handler` finds it.
+            #[cfg(target_os = "linux")]
+            libc::prctl(libc::PR_SET_CHILD_SUBREAPER, 1 as libc::c_ulong);
             (&control_writer).write_all(&libc::getpid().to_ne_bytes())
         });
     }

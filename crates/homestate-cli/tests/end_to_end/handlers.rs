@@ -237,10 +237,22 @@ fn a_handler_has_no_terminal_to_wait_for() {
 #[cfg(target_os = "linux")]
 #[test]
 fn the_timeout_ends_a_child_that_has_its_own_session() {
+    check_timeout_ends_child("setsid timeout 600 sleep 600; true");
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn the_timeout_ends_a_child_that_has_daemonized() {
+    check_timeout_ends_child("(setsid sleep 600 </dev/null >/dev/null 2>&1 &); sleep 600; true");
+}
+
+/// `handler` starts a child that inherits its descriptor 9.
+#[cfg(target_os = "linux")]
+fn check_timeout_ends_child(handler: &str) {
     let (fixture, laptop) = start_laptop();
     assert!(laptop.build_command("mkfifo").arg("fifo").status().unwrap().success());
     let mut reader = Process(laptop.build_command("cat").arg("fifo").spawn().unwrap());
-    let options = ["--exec=exec 9> fifo; setsid timeout 600 sleep 600; true", "--exec-timeout=10"];
+    let options = [&format!("--exec=exec 9> fifo; {handler}"), "--exec-timeout=10"];
     let _process = Process(build_submission(&fixture, &laptop, "timer", &options).spawn().unwrap());
     wait_until("the child has ended", || reader.0.try_wait().unwrap().is_some());
 }

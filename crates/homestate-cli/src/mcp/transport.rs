@@ -163,13 +163,17 @@ fn decode_message(line: &[u8]) -> serde_json::Result<ClientJsonRpcMessage> {
     Ok(message)
 }
 
-/// Answers with the request's id, or with a null id if the line is not JSON. A notification gets no answer.
+/// Answers with the request's id, or with a null id if the line is no JSON object. A notification gets no answer.
 fn reject_line(line: &[u8], cause: String) -> io::Result<()> {
     #[derive(Deserialize)]
     struct Envelope {
         id: Option<Box<RawValue>>,
     }
     let (id, error) = match serde_json::from_slice(line) {
+        // `Envelope` would take an array's first element for the id.
+        _ if line.trim_ascii_start().starts_with(b"[") => {
+            (None, ErrorData::invalid_request("JSON-RPC batches are not supported; send one message per line", None))
+        }
         Ok(Envelope { id: None }) => return Ok(()),
         Ok(Envelope { id }) => (id, ErrorData::invalid_request(cause, None)),
         Err(_) => (None, ErrorData::parse_error(cause, None)),

@@ -60,10 +60,11 @@ fn malformed_request_gets_an_error_with_its_id() {
     agent.send_call(7, "remember", r#"{"key": "note", "value": "\ud83d"}"#);
     let response = agent.read_message();
     assert_eq!((&response["id"], &response["result"]["isError"]), (&json!(7), &json!(true)));
-    let cases: [(&[u8], Value); 3] = [
+    let cases: [(&[u8], Value); 4] = [
         (br#"{"jsonrpc": "2.0", "method": "tools/call", "params": {"name": "\ud83d"}, "id": "a"}"#, json!("a")),
         (b"{\"jsonrpc\": \"2.0\", \"method\": \"ping\", \"params\": {\"a\": \"\xf0\x9f\"}, \"id\": 8}", json!(8)),
         (b"{", Value::Null),
+        (br#"[{"jsonrpc": "2.0", "method": "ping", "id": 9}]"#, Value::Null),
     ];
     for (line, expected_id) in cases {
         agent.send_line(line);

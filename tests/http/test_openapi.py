@@ -21,7 +21,7 @@ CONFIG = """
 [checks]
 negative_data_rejection.expected-statuses = [400, 403, 404, 405, 409, 412, 428]
 
-# These answer 503 when the generated `timeout_s` ends before the nodes have cleared their files.
+# `reject_other_unavailability` of openapi_checks.py judges their 503.
 [[operations]]
 include-path-regex = "/(erase|scope/delete|member/remove)$"
 checks.not_a_server_error.expected-statuses = ["2xx", "4xx", 503]
@@ -37,7 +37,9 @@ def run_schemathesis(url: str, token: str, household: str, directory: Path, *opt
     command += ["--exclude-checks", "positive_data_acceptance"]
     command += ["--max-examples", EXAMPLE_COUNT, "--seed", SEED, "--phases", "coverage,fuzzing"]
     command += ["--suppress-health-check", "all", "--request-timeout", "90", *options]
-    result = subprocess.run(command, cwd=directory, env=os.environ | {"NO_PROXY": "*"}, capture_output=True, text=True)
+    hooks = {"SCHEMATHESIS_HOOKS": "openapi_checks", "PYTHONPATH": str(Path(__file__).parent)}
+    environment = os.environ | hooks | {"NO_PROXY": "*"}
+    result = subprocess.run(command, cwd=directory, env=environment, capture_output=True, text=True)
     print(result.stdout, result.stderr)
     assert result.returncode == 0
 

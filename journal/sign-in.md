@@ -25,3 +25,18 @@ become the service or the admin token. So the form of a token decides its kind b
 
 Each node fetches a URL itself. Storing the fetched keys in the cluster map would make a rotation depend on the metadata group. A token with an unknown key waits for the next
 fetch, of which a node makes one a second at most. Refusing it during that second would let a stream of bad tokens fail the first good ones after a rotation.
+
+## Credentials that outlived their purpose
+
+| Case | Decision |
+|---|---|
+| A token without `iat`, after its member's name was removed and invited again | Refused. It cannot be told from the removed member's. An `iat` in the second of the removal is refused too. Other members' tokens still need none |
+| `http-token`, which the assistant holds, removes a member | Refused for an owner: that also deletes the owner's private scopes, and no earlier release had the operation. Refused for anybody once the policy has an approval rule, because an approver without a device can deny nothing |
+| `http-token` removes a device | 0.3.0 documented that, so it stays, unless the policy has an approval rule, which no household of 0.3.0 has |
+| `PUT /cluster/auth` left `sign-in.json` outdated, and `--reset-credentials` then brought the replaced issuer back | The file has the map version of the setting's last command, and a later one in the survivor's map wins. Each backup refreshes the file |
+
+My first version compared the versions of the whole maps. A shard restore itself raises that version before the comparison, so a
+survivor that had missed the change would have counted as later.
+
+One case remains: the setting changes through the API, no backup follows, and the only survivor misses it. With an archive the stored
+setting is taken. Without one, nothing that survives has the change.

@@ -179,7 +179,9 @@ def test_keys_rotate_at_a_url(home: Household, cluster: Cluster, jwks_server: tu
 def test_setting_needs_a_public_key_and_stores_no_private_one(home: Household, cluster: Cluster) -> None:
     path = home.directory / "other.json"
     weak_key = rsa.generate_private_key(65537, 1024).public_key()
-    path.write_text(json.dumps({"keys": [build_jwk("HS256", b"s" * 32, "a"), build_jwk("RS256", weak_key, "b")]}))
+    unsupported_jwk = build_jwk("ES512", ec.generate_private_key(ec.SECP521R1()).public_key(), "c")
+    keys = [build_jwk("HS256", b"s" * 32, "a"), build_jwk("RS256", weak_key, "b"), unsupported_jwk]
+    path.write_text(json.dumps({"keys": keys}))
     assert "no public signature key" in set_auth(cluster, path, exit_code=1)["error"]
     assert "must use https" in set_auth(cluster, "ftp://127.0.0.1/keys", exit_code=1)["error"]
     path.write_text(json.dumps({"keys": [private_jwk := build_jwk("ES256", KEYS["ES256"], "ES256")]}))
@@ -327,8 +329,10 @@ def test_removed_member_is_refused_until_the_operator_invites_the_name_again(hom
 
     cluster.run_command(*arguments, "jonas")
     assert home.list_statuses(home.sign_token(member="jonas", iat=int(time.time()) - 3600)) == {403}
-    assert home.list_statuses(home.sign_token(member="jonas", iat=time.time())) == {200}
-    status = home.submit_action(home.jonas, "trip")
+    assert home.list_statuses(home.jonas) == {403}, "a token without `iat` may be the removed member's"
+    new_token = home.sign_token(member="jonas", role="member", iat=time.time())
+    assert home.list_statuses(new_token) == {200}
+    status = home.submit_action(new_token, "trip")
     assert status["state"] == "committed" and status["device"] != held["device"]
 
 
@@ -400,6 +404,50 @@ def count_running_nodes(stalled: Cluster) -> int:
     return sum(node["up"] for node in stalled.run_command("cluster", "status", exit_code=1).get("nodes", []))
 
 
+def lose_quorum(stalled: Cluster, directory: Path, processes: ExitStack) -> None:
+    """Restarts every node, all but the last with an empty disk. The last one must have been killed."""
+    for node in stalled.nodes[:-1]:
+        kill_process(node["pid"])
+        Path(node["data_dir"]).rename(directory / f"lost-{node['id']}")
+    for node in stalled.nodes:
+        processes.callback(processes.enter_context(subprocess.Popen(node["command"])).kill)
+    wait_until(lambda: count_running_nodes(stalled) == len(stalled.nodes))
+
+
+@pytest.mark.parametrize("has_survivor_missed_it", [False, True])
+def test_shard_restore_does_not_revert_a_setting_of_the_admin_api(tmp_path: Path, has_survivor_missed_it: bool) -> None:
+    location, jwks, issuer = tmp_path / "backup", tmp_path / "jwks.json", "https://other.example.com"
+    location.mkdir()
+    jwks.write_text(json.dumps(build_jwks()))
+    with run_cluster(tmp_path / "cluster") as stalled, ExitStack() as processes:
+        stalled.run_command("cluster", "backup", "--location", location)
+        set_auth(stalled, jwks)
+        home, admin_token = Household(stalled, tmp_path), stalled.read_token("admin")
+        wait_until(lambda: stalled.run_command("cluster", "status")["healthy"])
+        if has_survivor_missed_it:
+            kill_process(stalled.nodes[-1]["pid"])
+        setting = {"auth": {"issuer": issuer, "audience": AUDIENCE, "jwks": {"document": jwks.read_text()}}}
+
+        def send_setting() -> bool:
+            path = "/v1/admin/cluster"
+            version = stalled.send_request(admin_token, "GET", f"{path}/configuration").json().get("map_version")
+            headers = {"Homestate-Command": f"{version}/1"}
+            return stalled.send_request(admin_token, "PUT", f"{path}/auth", json=setting, headers=headers).ok
+
+        wait_until(send_setting)
+        if has_survivor_missed_it:
+            stalled.run_command("cluster", "backup", "--location", location)
+        else:
+            wait_until(lambda: home.list_statuses(home.gisela) == {401})
+            wait_until(lambda: stalled.run_command("cluster", "status")["healthy"])
+            kill_process(stalled.nodes[-1]["pid"])
+        lose_quorum(stalled, tmp_path, processes)
+        stalled.run_command("cluster", "restore", "--stalled-shards", "--reset-credentials")
+
+        assert home.list_statuses(home.sign_token(iss=issuer)) == {200}
+        assert home.list_statuses(home.gisela) == {401}
+
+
 @pytest.mark.parametrize("has_archive", [False, True])
 @pytest.mark.parametrize("change", ["auth", "provisioning"])
 def test_shard_restore_revives_no_credential_that_the_survivor_has(
@@ -414,22 +462,16 @@ def test_shard_restore_revives_no_credential_that_the_survivor_has(
         set_auth(stalled, jwks)
         stalled.run_command("cluster", "rotate-token", "provisioning")
         home, old_token = Household(stalled, tmp_path), stalled.read_token("provisioning")
-        *lost_nodes, survivor = stalled.nodes
         wait_until(lambda: stalled.run_command("cluster", "status")["healthy"])
-        kill_process(survivor["pid"])
+        kill_process(stalled.nodes[-1]["pid"])
         if change == "auth":
             set_auth(stalled, jwks, issuer=(issuer := "https://other.example.com"))
         else:
             issuer = ISSUER
             stalled.run_command("cluster", "rotate-token", "provisioning")
             stalled.run_command("cluster", "rotate-token", "provisioning", "--finish")
-        for node in lost_nodes:
-            kill_process(node["pid"])
-            Path(node["data_dir"]).rename(tmp_path / f"lost-{node['id']}")
-        for node in stalled.nodes:
-            processes.callback(processes.enter_context(subprocess.Popen(node["command"])).kill)
+        lose_quorum(stalled, tmp_path, processes)
         arguments = ["cluster", "restore", "--stalled-shards", *([] if has_archive else ["--no-archive"])]
-        wait_until(lambda: count_running_nodes(stalled) == len(stalled.nodes))
         assert "--reset-credentials" in stalled.run_command(*arguments, exit_code=1)["error"]
         stalled.run_command(*arguments, "--reset-credentials")
 

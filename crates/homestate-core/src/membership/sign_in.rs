@@ -43,12 +43,15 @@ pub fn resolve_principal(view: &mut dyn ItemView, member: &str, role: Role) -> R
     Ok(Principal { device: DeviceId::for_sign_in(member, generation), member: member.to_owned(), role })
 }
 
-/// Fails for a token that was issued before the last removal of the name of `principal`: it is an earlier member's.
-pub fn check_issue_time(view: &mut dyn ItemView, principal: &Principal, issued_at_s: i64) -> Result<()> {
+/// Fails unless the token was issued after the last removal of the name of `principal`: it may be an earlier member's.
+pub fn check_issue_time(view: &mut dyn ItemView, principal: &Principal, issued_at_ms: Option<i64>) -> Result<()> {
     let Some(previous) = (principal.device.0 as u8).checked_sub(1) else { return Ok(()) };
     let record = get_device(view, DeviceId::for_sign_in(&principal.member, previous))?;
     match record.and_then(|record| record.removed_at_ms) {
-        Some(removed_at_ms) if issued_at_s < removed_at_ms / 1000 => Err(build_removal_error(&principal.member)),
+        Some(removed_at_ms) if issued_at_ms <= Some(removed_at_ms) => Err(Error::PermissionDenied(format!(
+            "member {:?} was removed from the household, so its token needs an `iat` after that removal",
+            principal.member
+        ))),
         _ => Ok(()),
     }
 }

@@ -21,7 +21,7 @@ use crate::{
     credentials::{Api, TokenHash},
     http::JsonBody,
     launcher::check_addresses,
-    sign_in::{AuthSetting, get_auth_setting},
+    sign_in::{AuthSetting, SIGN_IN_RECORD, get_auth_setting},
 };
 
 pub(crate) const MAX_TOKEN_COUNT: usize = 8;
@@ -48,6 +48,9 @@ pub struct ClusterConfiguration {
     /// The accepted JWTs.
     #[serde(default)]
     pub auth: Option<AuthSetting>,
+    /// The map version at which a command last changed `auth`.
+    #[serde(default)]
+    pub auth_version: Option<u64>,
     /// The public keys of the node authority and of the current device issuer.
     #[schemars(with = "serde_json::Map<String, serde_json::Value>")]
     pub trust_root: TrustRoot,
@@ -118,6 +121,7 @@ pub async fn get_configuration(State(node): State<Arc<Node>>) -> NodeResult<Json
         service_tokens: node.trust.list_token_hashes(Api::Service),
         provisioning_tokens: node.trust.list_token_hashes(Api::Provisioning),
         auth: get_auth_setting(&node),
+        auth_version: map.get_command_version(SIGN_IN_RECORD),
         trust_root: node.trust.get_device_trust().issuer.trust_root().clone(),
         public_addresses: node.config.public_addresses.clone(),
     }))

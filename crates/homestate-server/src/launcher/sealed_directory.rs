@@ -47,7 +47,9 @@ impl ClusterDirectory {
     pub async fn upload_sealed_copy(&self) -> Result<()> {
         let (key, mut texts) = (parse_recovery_key(&self.derive_recovery_key()?)?, BTreeMap::new());
         let client = self.build_admin_client()?;
-        self.check_credentials(&client.get_configuration().await?, false)?;
+        let configuration = client.get_configuration().await?;
+        self.check_credentials(&configuration, false)?;
+        self.refresh_auth(&configuration)?;
         // `cluster init --from` takes the webhook targets from any one node.
         let mut configs = self.get_nodes().iter().map(|node| format!("nodes/{}/node.toml", node.id));
         let config =

@@ -1,16 +1,25 @@
 //! The directory's copy of the JWT setting and of the provisioning token. A shard restore compares them with the map
-//! of a survivor, which may have missed a change.
+//! of a survivor, which may have missed a change. The admin API changes the setting without the directory, so the copy has
+//! the version of its change, and each backup refreshes it.
 
 use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
 
 use super::ClusterDirectory;
 use crate::{
     admin::{AdminClient, AdminError, ClusterConfiguration, Done, Method, SetAuth},
     credentials::{self, Api, PROVISIONING_TOKEN_FILE, TokenHash},
     files,
+    sign_in::AuthSetting,
 };
 
 const SIGN_IN_FILE: &str = "sign-in.json";
+
+#[derive(Serialize, Deserialize)]
+struct SavedAuth {
+    auth: Option<AuthSetting>,
+    auth_version: Option<u64>,
+}
 
 async fn send_auth(client: &AdminClient, setting: &SetAuth) -> Result<Done, AdminError> {
     client.call(Method::PUT, "/v1/admin/cluster/auth", setting).await
@@ -21,13 +30,32 @@ impl ClusterDirectory {
     pub async fn set_auth(&self, setting: &SetAuth) -> Result<()> {
         let client = self.build_admin_client()?;
         send_auth(&client.begin_command().await?, setting).await?;
-        let stored = SetAuth { auth: client.get_configuration().await?.auth };
-        files::write_private_file(&self.get_path().join(SIGN_IN_FILE), serde_json::to_vec(&stored)?)
+        self.write_auth(&client.get_configuration().await?)
     }
 
-    fn read_auth(&self) -> Result<Option<SetAuth>> {
+    fn write_auth(&self, configuration: &ClusterConfiguration) -> Result<()> {
+        let saved = SavedAuth { auth: configuration.auth.clone(), auth_version: configuration.auth_version };
+        files::write_private_file(&self.get_path().join(SIGN_IN_FILE), serde_json::to_vec(&saved)?)
+    }
+
+    fn read_auth(&self) -> Result<Option<SavedAuth>> {
         let path = self.get_path().join(SIGN_IN_FILE);
         path.try_exists()?.then(|| credentials::read_json(&path)).transpose()
+    }
+
+    /// Saves the JWT setting of `configuration`, which must be current, if the directory has another.
+    pub(super) fn refresh_auth(&self, configuration: &ClusterConfiguration) -> Result<()> {
+        let is_current = self.read_auth()?.and_then(|saved| saved.auth) == configuration.auth;
+        if is_current { Ok(()) } else { self.write_auth(configuration) }
+    }
+
+    /// Returns the saved JWT setting if the map of `configuration` has another, and may precede it.
+    fn find_missed_auth(&self, configuration: &ClusterConfiguration) -> Result<Option<SetAuth>> {
+        let is_missed = |saved: &SavedAuth| {
+            saved.auth != configuration.auth
+                && saved.auth_version.is_none_or(|version| configuration.auth_version <= Some(version))
+        };
+        Ok(self.read_auth()?.filter(is_missed).map(|saved| SetAuth { auth: saved.auth }))
     }
 
     fn read_provisioning_hash(&self) -> Result<Option<TokenHash>> {
@@ -36,10 +64,10 @@ impl ClusterDirectory {
         Ok(token.map(|token| TokenHash::compute(token.as_bytes())))
     }
 
-    /// Fails if the cluster has another JWT setting or provisioning token than this directory.
+    /// Fails if the cluster has an earlier JWT setting or another provisioning token than this directory.
     pub(super) fn check_sign_in(&self, configuration: &ClusterConfiguration, is_whole_cluster: bool) -> Result<()> {
         ensure!(
-            self.read_auth()?.is_none_or(|saved| saved.auth == configuration.auth),
+            self.find_missed_auth(configuration)?.is_none(),
             "the cluster accepts other JWTs than this directory's {SIGN_IN_FILE}; `cluster set-auth` replaces both"
         );
         match self.read_provisioning_hash()? {
@@ -48,11 +76,11 @@ impl ClusterDirectory {
         }
     }
 
-    /// Gives the cluster this directory's JWT setting and provisioning token. It ignores the confirmations.
+    /// Gives the cluster this directory's provisioning token, and its JWT setting unless the cluster's is later. It ignores the confirmations.
     pub(super) async fn reset_sign_in(&self) -> Result<()> {
         let client = self.build_admin_client()?;
         let configuration = client.get_configuration().await?;
-        if let Some(saved) = self.read_auth()?.filter(|saved| saved.auth != configuration.auth) {
+        if let Some(saved) = self.find_missed_auth(&configuration)? {
             let result = send_auth(&client.begin_command().await?, &saved).await;
             let _ = self.check_committed(result, |configuration| configuration.auth == saved.auth).await?;
         }

@@ -76,7 +76,7 @@ async fn sign_in_member(
 ) -> Result<SignIn> {
     let resolve = node.read_household(household, |log| {
         let principal = resolve_principal(log, &member, role)?;
-        iat.map_or(Ok(()), |issued_at_s| check_issue_time(log, &principal, issued_at_s as i64))?;
+        check_issue_time(log, &principal, iat.map(|issued_at_s| (issued_at_s * 1000.0) as i64))?;
         Ok((check_principal(log, &principal)?.is_some(), principal))
     });
     let (is_recorded, principal) = resolve.await?;

@@ -9,7 +9,7 @@ use hyper::{Request, header};
 use hyper_util::{client::legacy::Client, rt::TokioExecutor};
 use jsonwebtoken::{
     Algorithm, AlgorithmFamily, DecodingKey, DecodingKeyKind, Header,
-    jwk::{Jwk, KeyOperations, PublicKeyUse},
+    jwk::{AlgorithmParameters, EllipticCurve, Jwk, KeyOperations, PublicKeyUse},
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -31,9 +31,12 @@ fn parse_key(value: Value) -> Option<(Jwk, DecodingKey)> {
     let key = DecodingKey::from_jwk(&jwk).ok()?;
     let is_weak =
         matches!(key.kind(), DecodingKeyKind::RsaModulusExponent { n, .. } if n.len() < MIN_RSA_MODULUS_BYTES);
+    // The library parses this curve, and has no algorithm for it.
+    let is_unsupported =
+        matches!(&jwk.algorithm, AlgorithmParameters::EllipticCurve(key) if key.curve == EllipticCurve::P521);
     let is_for_signatures = jwk.common.public_key_use.as_ref().is_none_or(|usage| *usage == PublicKeyUse::Signature)
         && jwk.common.key_operations.as_ref().is_none_or(|operations| operations.contains(&KeyOperations::Verify));
-    (key.family() != AlgorithmFamily::Hmac && !is_weak && is_for_signatures).then_some((jwk, key))
+    (key.family() != AlgorithmFamily::Hmac && !is_weak && !is_unsupported && is_for_signatures).then_some((jwk, key))
 }
 
 impl KeySet {

@@ -33,8 +33,9 @@ Two anonymous clients stay one writer: "A reads, B puts, A puts" and "A reads, A
 An action is checked before its submission, unless it is a retry. A version that arrives between that check and the
 choice of the write's basis is still superseded, as in 0.3.0. Only a token in `reads` excludes that.
 
-A report is not refused, because that would withhold an outcome and its refund. An import states each key's value and
-has no field for a token. A named caller protects both.
+Reports and imports were exempt at first: a refusal withholds an outcome and its refund, and a line has no field for a token. But both
+erased unread values silently, and a refusal changes nothing and can be repeated with `overwrite`. An import is checked in its
+transaction. A report is checked as an action is, unless it has a receipt.
 
 MCP took an action for a retry, and skipped its checks, if a status request for its id succeeded. That request also
 reads `DEVICE:ID` as the action `ID`, so a model could delete a rule under such an id. The ids must now be equal.

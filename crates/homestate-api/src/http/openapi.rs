@@ -73,7 +73,12 @@ pub fn build_openapi_document(availability: Availability) -> Value {
         let lines = json!({ "application/jsonl": { "schema": { "type": "string" } } });
         add_path("export", "get", json!({ "summary": "Read every item as JSON Lines." }), lines.clone());
         let body = json!({ "content": lines });
-        let operation = json!({ "summary": "Save the items of JSON Lines, all or none.", "requestBody": body });
+        let overwrite = json!({
+            "name": "overwrite", "in": "query", "schema": { "type": "boolean" },
+            "description": "Allows a line to supersede another writer's version.",
+        });
+        let summary = "Save the items of JSON Lines, all or none.";
+        let operation = json!({ "summary": summary, "parameters": [overwrite], "requestBody": body });
         add_path("import", "post", operation, build_json_content(generator.subschema_for::<Imported>()));
     } else {
         let body = json!({ "content": build_json_content(generator.subschema_for::<ListEvents>()) });

@@ -18,7 +18,10 @@ use self::{
     effects::EffectRouter,
 };
 pub use self::{effects::DefaultHandler, handler_lock::HandlerLock};
-use crate::{Backend, Error, ErrorCode, Imported, Operation, PendingEffect, Request, Response, Result, StreamEffects};
+use crate::{
+    Backend, Error, ErrorCode, Imported, Operation, PendingEffect, Request, Response, Result, StreamEffects,
+    operations::overwrites::check_overwrite,
+};
 
 const PERMIT_TIMEOUT: Duration = Duration::from_secs(3);
 const PERMIT_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -87,6 +90,20 @@ impl LocalBackend {
         Ok(())
     }
 
+    /// As [`Self::require_approver_rights`], but only if `is_protected` holds once the device is up to date.
+    pub(crate) async fn require_approver_rights_if(
+        &self,
+        purpose: &str,
+        is_protected: impl FnOnce(&mut StoreTransaction<'_>) -> Result<bool>,
+    ) -> Result<()> {
+        let Err(refusal) = self.require_approver_rights(purpose) else { return Ok(()) };
+        let device = self.require_cloud()?;
+        if device.get_sync_state().phase != homestate::ConnectionPhase::Synced {
+            device.sync_without_effects(crate::convert_timeout(crate::DEFAULT_SYNC_TIMEOUT_S)?).await?;
+        }
+        if self.read_store(is_protected)? { Err(refusal) } else { Ok(()) }
+    }
+
     /// Attributes `versions` to the client of the current request.
     pub(crate) fn record_writes(&self, versions: &[Version]) {
         if self.is_command || self.caller.is_some() {
@@ -153,9 +170,29 @@ impl LocalBackend {
         self.device.run_effects().await;
     }
 
-    pub fn import_lines(&self, scope: Option<&str>, input: impl BufRead) -> Result<Imported> {
-        let summary = block_in_place(|| self.device.open_scope(scope)?.import_as(self.caller.clone(), input))?;
+    /// Without `overwrite`, an anonymous client's import fails if it would supersede another writer's version.
+    pub fn import_lines(&self, scope: Option<&str>, overwrite: bool, input: impl BufRead) -> Result<Imported> {
+        let (is_exempt, mut refusal) = (overwrite || self.is_command || self.caller.is_some(), None);
+        let (principal, is_foreign) = (self.device.get_principal(), |version| self.is_foreign_write(version));
+        let check_write = |view: &mut StoreTransaction<'_>, write: &homestate::Write| {
+            if !is_exempt {
+                refusal = check_overwrite(view, &write.key, write.value.is_none(), principal, &is_foreign, None).err();
+            }
+            refusal.as_ref().map_or(Ok(()), |error| Err(homestate_core::Error::InvalidInput(error.to_string()).into()))
+        };
+        let result = block_in_place(|| {
+            self.device.open_scope(scope)?.import_with_check(self.caller.clone(), input, check_write)
+        });
+        let summary = result.map_err(|error| refusal.map_or(error.into(), |refusal| self.decode_error(refusal)))?;
         Ok(Imported { imported_writes: summary.write_count, transaction_count: summary.transaction_count })
+    }
+
+    /// Replaces the stored keys and names that `error` quotes.
+    fn decode_error(&self, error: Error) -> Error {
+        match error.has_stored_form() {
+            true => error.decode(&block_in_place(|| self.device.load_scopes()).unwrap_or_default()),
+            false => error,
+        }
     }
 
     /// Returns the device for an operation that needs the cloud.
@@ -173,10 +210,7 @@ impl LocalBackend {
 
 impl Backend for LocalBackend {
     async fn execute(&self, request: Request) -> Result<Response> {
-        request.execute_on_device(self).await.map_err(|error| match error.has_stored_form() {
-            true => error.decode(&block_in_place(|| self.device.load_scopes()).unwrap_or_default()),
-            false => error,
-        })
+        request.execute_on_device(self).await.map_err(|error| self.decode_error(error))
     }
 
     async fn subscribe(&self) -> Result<BoxStream<'static, ()>> {

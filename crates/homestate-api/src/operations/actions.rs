@@ -12,7 +12,8 @@ use tokio::task::block_in_place;
 use super::{read::build_page_error, sync::OPTIONAL_SYNC_TIMEOUT};
 use crate::{
     Action, ActionState, ActionStatus, Error, ErrorCode, HandlerLock, LocalBackend, Outcome, Report, Result,
-    convert_timeout, find_overwrite, is_saved_action, item::is_false, local::ExecuteOnDevice, resolve_limit,
+    check_report_overwrites, convert_timeout, find_overwrite, is_saved_action, item::is_false, local::ExecuteOnDevice,
+    resolve_limit,
 };
 
 pub const DEFAULT_ACTION_TIMEOUT_S: f64 = 15.0;
@@ -166,11 +167,20 @@ impl ExecuteOnDevice for CancelAction {
 pub struct ReportOutcome {
     pub request_id: String,
     pub report: Report,
+    /// Allows the report's writes to supersede another writer's version. Otherwise it is refused with the current item.
+    #[serde(default, skip_serializing_if = "is_false")]
+    pub overwrite: bool,
 }
 
 impl ExecuteOnDevice for ReportOutcome {
     async fn execute(self, backend: &LocalBackend) -> Result<ActionStatus> {
-        let (Self { request_id, report }, caller) = (self, Some(backend.get_action_caller()));
+        let (Self { request_id, report, overwrite }, caller) = (self, Some(backend.get_action_caller()));
+        if !(overwrite || report.writes.is_empty() || backend.get_caller().is_some()) {
+            let (device, is_foreign) = (backend.get_device(), |version| backend.is_foreign_write(version));
+            let (stored_id, stored) = block_in_place(|| device.encode_report(&request_id, report.clone()))?;
+            let principal = device.get_principal();
+            backend.read_store(|view| check_report_overwrites(view, &stored_id, &stored, principal, &is_foreign))?;
+        }
         // Such a report frees the idempotency key, so the effect could happen twice.
         if matches!(report.outcome, Outcome::Failed | Outcome::NotRun)
             && backend.get_device().get_directory().is_some_and(|path| HandlerLock::is_held(path, &request_id))

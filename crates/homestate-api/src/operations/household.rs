@@ -75,6 +75,9 @@ pub struct RemoveDevice {
 
 impl ExecuteOnDevice for RemoveDevice {
     async fn execute(self, backend: &LocalBackend) -> Result<DeviceList> {
+        // A removal takes an approver's means to deny an action.
+        let purpose = "remove a device while the policy has an approval rule";
+        backend.require_approver_rights_if(purpose, |view| has_approval_rule(view)).await?;
         backend.require_cloud()?.remove_device(self.device).await?;
         ListDevices {}.execute(backend).await
     }
@@ -100,15 +103,13 @@ impl ExecuteOnDevice for SetPolicy {
     async fn execute(self, backend: &LocalBackend) -> Result<Policy> {
         let device = backend.require_cloud()?;
         // Whoever can drop an approval rule needs no approval.
-        if let Err(refusal) = backend.require_approver_rights("replace a policy that has an approval rule") {
-            if device.get_sync_state().phase != homestate::ConnectionPhase::Synced {
-                device.sync_without_effects(crate::convert_timeout(crate::DEFAULT_SYNC_TIMEOUT_S)?).await?;
-            }
-            if (ShowPolicy {}).execute(backend).await?.kinds.values().any(|kind| kind.approval.is_some()) {
-                return Err(refusal);
-            }
-        }
+        let purpose = "replace a policy that has an approval rule";
+        backend.require_approver_rights_if(purpose, |view| has_approval_rule(view)).await?;
         device.set_policy(self.policy).await?;
         ShowPolicy {}.execute(backend).await
     }
+}
+
+pub(super) fn has_approval_rule(view: &mut dyn ItemView) -> Result<bool> {
+    Ok(contract::get_policy(view)?.kinds.values().any(|kind| kind.approval.is_some()))
 }

@@ -11,7 +11,7 @@ mod erasure;
 mod events;
 mod groups;
 mod household;
-mod overwrites;
+pub(crate) mod overwrites;
 mod read;
 mod scopes;
 mod search;
@@ -32,7 +32,7 @@ pub use self::{
     events::*,
     groups::*,
     household::*,
-    overwrites::{find_overwrite, is_saved_action},
+    overwrites::{check_report_overwrites, find_overwrite, is_saved_action},
     read::*,
     scopes::*,
     search::*,

@@ -9,7 +9,7 @@ use homestate_core::{
     view::ItemView,
 };
 
-use crate::{Action, ActionStatus, Error, ErrorCode, Item, Result};
+use crate::{Action, ActionStatus, Error, ErrorCode, Item, Report, Result};
 
 /// Fails if the only version of `key` is a put of a writer other than `principal`, or one that `is_foreign` selects.
 /// A write that the policy forbids gets that error, because no read would help it.
@@ -19,7 +19,7 @@ pub(crate) fn check_overwrite(
     is_delete: bool,
     principal: &Principal,
     is_foreign: &dyn Fn(Version) -> bool,
-    token_field: &str,
+    token_field: Option<&str>,
 ) -> Result<()> {
     let (item, device) = (view.get_versions(key)?, principal.device);
     // In a conflict, the write supersedes only the versions of `device`.
@@ -34,9 +34,8 @@ pub(crate) fn check_overwrite(
     if let Some(violation) = contract::get_policy(view)?.find_write_violation(principal, key, is_delete) {
         return Err(homestate_core::Error::PermissionDenied(violation).into());
     }
-    let message = format!(
-        "key {key:?} has another writer's version; pass the token of a read in `{token_field}`, or set `overwrite`"
-    );
+    let remedy = token_field.map_or(String::new(), |field| format!("pass the token of a read in `{field}`, or "));
+    let message = format!("key {key:?} has another writer's version; {remedy}set `overwrite`");
     let (item, point) = (view.get_item(key)?, view.get_read_point()?);
     let item =
         Scopes::load(view)?.find_scope(ScopeId::from_key(key)).and_then(|scope| Item::decode(scope, item, point));
@@ -68,12 +67,29 @@ pub fn find_overwrite(
         reads.filter(|read| read.coverage != Coverage::NoItems || matches!(read.selector, Selector::Key { .. }));
     let read_keys = SelectorSet::for_reads(reads);
     let mut unread = action.iter_writes().filter(|write| !read_keys.matches(write.key.as_bytes()));
-    match unread
-        .try_for_each(|write| check_overwrite(view, &write.key, write.value.is_none(), principal, is_foreign, "reads"))
-    {
+    match unread.try_for_each(|write| {
+        check_overwrite(view, &write.key, write.value.is_none(), principal, is_foreign, Some("reads"))
+    }) {
         Err(error) if error.item.is_some() => Ok(Some(error)),
         // The submission gets that refusal as its decision.
         Err(error) if error.code == ErrorCode::PermissionDenied => Ok(None),
         result => result.map(|()| None),
     }
+}
+
+/// Fails if a write of the stored `report` on `request_id` would supersede another writer's put, unless it is a retry.
+pub fn check_report_overwrites(
+    view: &mut dyn ItemView,
+    request_id: &str,
+    report: &Report,
+    principal: &Principal,
+    is_foreign: &dyn Fn(Version) -> bool,
+) -> Result<()> {
+    match contract::resolve_action(view, request_id, principal.device) {
+        Ok((id, _)) if report.has_receipt(view, &id)? => return Ok(()),
+        Ok(_) | Err(homestate_core::Error::NotFound(_)) => {}
+        Err(error) => return Err(error.into()),
+    }
+    let mut writes = report.writes.iter();
+    writes.try_for_each(|write| check_overwrite(view, &write.key, write.value.is_none(), principal, is_foreign, None))
 }

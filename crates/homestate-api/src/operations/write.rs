@@ -132,7 +132,7 @@ impl DecodedWrite {
         if self.replaces.is_some() || self.overwrite {
             return Ok(());
         }
-        check_overwrite(view, &self.key, self.value.is_none(), principal, is_foreign, "replaces")
+        check_overwrite(view, &self.key, self.value.is_none(), principal, is_foreign, Some("replaces"))
     }
 }
 

@@ -73,7 +73,7 @@ pub async fn run_command(command: DeviceCommand, is_json: bool) -> Result<Output
         DeviceCommand::Item(command) => item::run_command(command, is_json).await,
         DeviceCommand::Erase(erase) => erasure::run_erase(erase.arguments, &Target::open(&erase.directory)?).await,
         DeviceCommand::Member(group) => {
-            erasure::run_member_command(group.arguments.command, &Target::open(&group.directory)?).await
+            erasure::run_member_command(group.arguments.command, &Target::open_as_approver(&group.directory)?).await
         }
         DeviceCommand::Import(import) => transfer::run_import(import.arguments, &import.directory).await,
         DeviceCommand::Export(export) => {
@@ -98,7 +98,7 @@ pub async fn run_command(command: DeviceCommand, is_json: bool) -> Result<Output
             scope::run_command(group.arguments.command, &Target::open(&group.directory)?).await
         }
         DeviceCommand::Device(group) => {
-            store::run_device_command(group.arguments.command, &Target::open(&group.directory)?).await
+            store::run_device_command(group.arguments.command, &Target::open_as_approver(&group.directory)?).await
         }
     }
 }

@@ -53,7 +53,7 @@ pub async fn run_import(arguments: ImportArgs, directory: &DirectoryArgs) -> Res
         Target::Daemon(client) => client.import_lines(scope, spool).await,
         Target::Local(backend) => {
             let reader = ProgressReader { spool, total_bytes, progress: ProgressLine::start() };
-            backend.import_lines(scope, BufReader::with_capacity(CHUNK_BYTES, reader))
+            backend.import_lines(scope, true, BufReader::with_capacity(CHUNK_BYTES, reader))
         }
     };
     let imported = result.with_context(|| format!("cannot import {}", input::describe_path(&arguments.file)))?;

@@ -35,20 +35,32 @@ const EXPORT_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 #[derive(serde::Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Parameters {
+struct ExportParameters {
     scope: Option<String>,
 }
 
-fn parse_scope(uri: &Uri) -> Result<Option<String>> {
+#[derive(serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ImportParameters {
+    scope: Option<String>,
+    #[serde(default)]
+    overwrite: bool,
+}
+
+fn parse_query<T: serde::de::DeserializeOwned>(uri: &Uri, parameter_names: &str) -> Result<T> {
     let query = uri.query().unwrap_or_default();
-    let build_error =
-        |_| Error::invalid_input(format!("{} takes no parameters but scope; the query is {query:?}", uri.path()));
-    serde_urlencoded::from_str(query).map(|Parameters { scope }| scope).map_err(build_error)
+    let build_error = |_| {
+        Error::invalid_input(format!(
+            "{} takes no parameters but {parameter_names}; the query is {query:?}",
+            uri.path()
+        ))
+    };
+    serde_urlencoded::from_str(query).map_err(build_error)
 }
 
 /// The whole body is spooled first, because an import is one transaction.
 pub async fn import_lines(CallerBackend(backend): CallerBackend, uri: Uri, body: Body) -> Result<Json<Imported>> {
-    let scope = parse_scope(&uri)?;
+    let ImportParameters { scope, overwrite } = parse_query(&uri, "scope and overwrite=true")?;
     let directory = backend.get_device().get_directory().unwrap_or(Path::new("."));
     let mut spool = create_spool(directory);
     let build_spool_error = |error| Error::new(ErrorCode::Internal, format!("cannot spool the import: {error}"));
@@ -73,7 +85,7 @@ pub async fn import_lines(CallerBackend(backend): CallerBackend, uri: Uri, body:
         decoded.rewind().map_err(build_spool_error)?;
         lines = BufReader::with_capacity(CHUNK_BYTES, decoded);
     }
-    backend.import_lines(scope.as_deref(), lines).map(Json)
+    backend.import_lines(scope.as_deref(), overwrite, lines).map(Json)
 }
 
 /// Passes the lines to the client. Once that is slow, it spools the rest, so that the export releases its snapshot.
@@ -142,7 +154,7 @@ impl Write for ChunkSender {
 
 /// A failure after the first chunk ends the response without its last chunk, which a client reports as an error.
 pub async fn export_lines(CallerBackend(backend): CallerBackend, uri: Uri) -> Result<Response> {
-    let scope = parse_scope(&uri)?;
+    let ExportParameters { scope } = parse_query(&uri, "scope")?;
     let omitted_scopes =
         if scope.is_none() { block_in_place(|| backend.get_device().list_own_scopes())? } else { Vec::new() };
     let omitted_scopes = serde_urlencoded::to_string(Vec::from_iter(omitted_scopes.iter().map(|name| ("scope", name))))

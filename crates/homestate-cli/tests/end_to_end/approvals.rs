@@ -91,6 +91,28 @@ fn only_the_approval_token_approves_or_drops_the_rule() {
 }
 
 #[test]
+fn http_token_removes_no_owner_and_nobody_under_an_approval_rule() {
+    let fixture = Fixture::start();
+    let [parent, teenager] = join_family(&fixture);
+    let invite = ["household", "invite", "--household", &fixture.household, "--member=kim", "--role=owner"];
+    let partner = fixture.get_device("partner");
+    partner.call(&["join", "--name=partner", fixture.run_admin_command(&invite)["invite"].as_str().unwrap()]);
+    let daemon = parent.start_daemon(&[]);
+    parent.call(&["sync"]);
+    let assistant = HttpClient::for_daemon(&daemon);
+    let remove_member = |member| assistant.fetch("POST", "member/remove", json!({ "member": member })).0;
+    let remove_device = |device: &Device| assistant.fetch("POST", "device/remove", json!({ "device": device.id })).0;
+    assert_eq!([remove_member("jonas"), remove_device(&teenager)], [403; 2]);
+    parent.run_with_input(&["policy", "set", "-"], "{}").expect_json(0);
+    assert_eq!(remove_member("kim"), 403);
+    sync_devices(&[&partner, &teenager]);
+
+    assert_eq!([remove_device(&teenager), remove_member("jonas")], [200; 2]);
+    parent.call(&["member", "remove", "kim"]);
+    partner.run(&["sync"]).expect_error("removed");
+}
+
+#[test]
 fn allowance_is_spent_offline_by_its_member_and_counts_against_its_parent() {
     let fixture = Fixture::start();
     let [parent, teenager] = join_family(&fixture);

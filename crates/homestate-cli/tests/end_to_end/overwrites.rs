@@ -67,6 +67,18 @@ fn check_overwrites(client: &HttpClient, phone: &Device, deliver: impl Fn()) {
     assert_eq!(get_versions("seat")[0]["value"], "unread");
 
     put_on_phone("seat");
+    let writes = json!([{ "key": "seat", "value": "reported" }]);
+    let mut report = json!({ "request_id": "own", "report": { "outcome": "succeeded", "writes": writes } });
+    let (status, error) = client.fetch("POST", "action/report", report.clone());
+    assert_eq!((status, &error["item"]["versions"]), (409, &get_versions("seat")), "{error}");
+    let retry = report.clone();
+    report["overwrite"] = true.into();
+    client.post("action/report", report);
+    assert_eq!(get_versions("seat")[0]["value"], "reported");
+    put_on_phone("seat");
+    client.post("action/report", retry);
+    assert_eq!(get_versions("seat")[0]["value"], "phone");
+
     client.post("delete", json!({ "key": "seat", "overwrite": true }));
     assert_eq!(get_versions("seat"), json!([]));
 }
@@ -81,6 +93,23 @@ fn the_daemon_refuses_an_unread_overwrite_and_the_put_command_does_not() {
     sync_devices(&[&phone, &hub]);
     hub.call(&["put", "note", "hub"]);
     assert_eq!(hub.get_values("note"), ["hub"]);
+}
+
+#[test]
+fn the_daemon_refuses_an_import_that_overwrites_and_the_import_command_does_not() {
+    let fixture = Fixture::start();
+    let [phone, hub] = fixture.join_owners(["phone", "hub"]);
+    ["seat", "meal"].into_iter().for_each(|key| _ = phone.call(&["put", key, "phone"]));
+    sync_devices(&[&phone, &hub]);
+    let daemon = hub.start_daemon(&[]);
+    let (client, line) = (HttpClient::for_daemon(&daemon), json!({ "key": "seat", "value": "client" }));
+    let (status, error) = client.fetch("POST", "import", line.clone());
+    assert_eq!((status, &error["item"]["versions"][0]["value"]), (409, &json!("phone")), "{error}");
+    assert_eq!(hub.get_values("seat"), ["phone"]);
+    client.post("import?overwrite=true", line.clone());
+    client.post("import", line);
+    hub.run_with_input(&["import", "-"], r#"{"key": "meal", "value": "command"}"#).expect_json(0);
+    assert_eq!([hub.get_values("seat"), hub.get_values("meal")], [["client"], ["command"]]);
 }
 
 #[test]

@@ -82,6 +82,11 @@ pub struct PreparedReport {
 }
 
 impl Report {
+    /// Reports whether `view` has this report on the action `id`. Only one with writes or a result has a receipt.
+    pub fn has_receipt(&self, view: &mut dyn ItemView, id: &ActionId) -> Result<bool> {
+        Ok(WriteId::for_report(id, hash_report(self)?).find_versions(view, id.device)?.is_some())
+    }
+
     /// Fixes what the writes supersede, as `device` sees them in `view`.
     pub fn prepare(&self, view: &mut dyn ItemView, device: DeviceId) -> Result<PreparedReport> {
         self.writes.iter().try_for_each(|write| view.check_subscribed(&write.key))?;

@@ -281,7 +281,13 @@ impl HouseholdBackend {
             Request::CancelAction(CancelAction { request_id }) => {
                 Response::CancelAction(self.submit_contract_request(contract::Request::Cancel { request_id }).await?)
             }
-            Request::ReportOutcome(ReportOutcome { request_id, report }) => {
+            Request::ReportOutcome(ReportOutcome { request_id, report, overwrite }) => {
+                if !(overwrite || report.writes.is_empty()) {
+                    self.read_view(|view| {
+                        check_report_overwrites(view, &request_id, &report, &self.principal, &|_| false)
+                    })
+                    .await?;
+                }
                 let request = contract::Request::Report { request_id, report };
                 Response::ReportOutcome(self.submit_contract_request(request).await?)
             }

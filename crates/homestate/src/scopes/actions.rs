@@ -30,7 +30,7 @@ impl Store {
     }
 
     /// Returns the stored forms of the action's name and of its report.
-    pub(crate) fn encode_report(&self, request_id: &str, report: Report) -> Result<(String, Report)> {
+    pub fn encode_report(&self, request_id: &str, report: Report) -> Result<(String, Report)> {
         let name = self.resolve_request_id(request_id)?;
         let (scope, stored_id) = self.load_scopes()?.find_action_scope(&name)?;
         let report = scope.encode_report(stored_id, report)?;

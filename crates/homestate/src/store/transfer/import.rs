@@ -66,6 +66,17 @@ impl ScopedStore<'_> {
 
     /// As [`Store::import_as`].
     pub fn import_as(&self, caller: Option<Arc<Caller>>, input: impl BufRead) -> Result<ImportSummary> {
+        self.import_with_check(caller, input, |_, _| Ok(()))
+    }
+
+    /// As [`Self::import_as`]. `check_write` gets the stored form of each item's first line before it is saved, and its error
+    /// aborts the import.
+    pub fn import_with_check(
+        &self,
+        caller: Option<Arc<Caller>>,
+        input: impl BufRead,
+        mut check_write: impl FnMut(&mut StoreTransaction<'_>, &Write) -> Result<()>,
+    ) -> Result<ImportSummary> {
         let target_name = self.scope.get_id().map(|id| self.find_scope_name(id)).transpose()?;
         self.store.write(|transaction| {
             transaction.caller = caller;
@@ -98,6 +109,7 @@ impl ScopedStore<'_> {
                     Some(item) if is_conflict && item.is_conflict && item.key == write.key => item,
                     previous => {
                         previous.map_or(Ok(()), |mut item| item.save_values(transaction, &mut summary))?;
+                        check_write(transaction, &write)?;
                         ItemImport::new(transaction, self.scope, &write, is_conflict, replaces_conflict)?
                     }
                 };

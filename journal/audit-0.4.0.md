@@ -116,7 +116,8 @@ unsynced appends lay between checkpoints. The history checker had no finding.
 | The scripts of `tests/known_bugs` that run an earlier release | D1 | Ten pass. `export-refused-after-old-leader-change` shows its known issue |
 | 0.1.0, 0.2.0 or 0.3.0 writes 800 items, a conflict, a delete, an unsent write and two actions, and is killed. Then an upgrade, another kill and a restore | R | The cloud, both devices and a new one have everything after each step |
 
-In one of four runs from 0.3.0, `cluster up` was not ready within 30 s after the second kill. Its output was not kept, so the cause is unknown.
+In one of four runs from 0.3.0, `cluster up` was not ready within 30 s after the second kill. Its output was not kept.
+[A later search](upgrades.md) reproduced that symptom and fixed its cause.
 
 ### Not covered
 

@@ -31,3 +31,10 @@ says whether the action had reads at all.
 
 The reupload that a repair starts for unsent writes with lost read positions seemed to serve only `contested`. It also keeps a lost
 purge from flagging those writes, so it stays.
+
+## The other store of a copied device
+
+Any store of a device answers for it, so a second store that stays offline for over 7 days can upload a write that no watch sees.
+This is still open, with a script. Waiting for each holder was rejected: after an ordinary move to a new phone the earlier holder never
+returns, so every commit of a busy household would end `unverifiable`. The design that remains is to flag, at the late upload, every commit
+with reads that follows the uploader's cursor. It needs a search of the records both on devices and at the authority, and is not built.

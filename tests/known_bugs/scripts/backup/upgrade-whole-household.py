@@ -1,11 +1,18 @@
 """A household with every kind of unfinished work is killed and upgraded, from each release and through all of them.
 
-Needs OLD_HOMESTATE, FD4C218_HOMESTATE and HOMESTATE_0_3_0. UPGRADE_PATHS selects paths, such as `0.1.0,0.2.0 0.3.0`.
+Each path runs twice. The second time, the new nodes and devices are first killed at each disk sync in turn.
+Finally the cluster is restored from the earlier release's backup, and from the archive that both have written.
+
+Needs strace, OLD_HOMESTATE, FD4C218_HOMESTATE and HOMESTATE_0_3_0.
+UPGRADE_PATHS selects paths, such as `0.1.0,0.2.0 0.3.0`.
 """
 
+import itertools
 import json
 import os
+import signal
 import subprocess
+import time
 from pathlib import Path
 from typing import Any
 
@@ -26,7 +33,48 @@ UPGRADE_PATHS = os.environ.get("UPGRADE_PATHS", "0.1.0 0.2.0 0.3.0 0.1.0,0.2.0,0
 TIMEOUT_S = 120
 POLICY = {"kinds": {"gated": {}, "escrow": {"consistency": "escrow"}, "local": {"consistency": "local"}}}
 ACTION_FIELDS = ("state", "outcome", "charged", "contested", "spend")
+NODE_KILL_COUNT = 12
+# An idle node may never reach a given sync.
+NODE_KILL_TIMEOUT_S = 3
 Json = dict[str, Any]
+
+
+def build_killer(step: int) -> list[str]:
+    """Returns a command prefix that kills the program when a thread makes a listed call for the `step`th time."""
+    calls = "fsync,fdatasync,?rename,?renameat,renameat2"
+    return ["strace", "-Dfqq", "-o", os.devnull, f"--trace={calls}", f"--inject={calls}:signal=KILL:when={step}"]
+
+
+def interrupt_device_migration(device: Device) -> None:
+    """A run keeps its completed steps, so each round starts with the first step again."""
+    for last_step in itertools.count(1):
+        for step in range(1, last_step + 1):
+            command = [*build_killer(step), BINARY, "status", "--dir", device.directory]
+            result = subprocess.run(command, env=device.env, capture_output=True, timeout=TIMEOUT_S)
+            if result.returncode != -signal.SIGKILL:
+                check_equal(result.returncode, 0, f"{device.name}: the exit code after a kill ({result.stderr!r})")
+                require(last_step > 1, f"{device.name} was killed at least once")
+                return
+
+
+def interrupt_node_migration(cluster: Cluster) -> None:
+    for step in range(1, NODE_KILL_COUNT + 1):
+        for node in cluster.node_ids:
+            command = [
+                *build_killer(step),
+                BINARY,
+                "server",
+                "--config",
+                cluster.get_node_directory(node) / "node.toml",
+            ]
+            cluster.processes[node] = start_process(command, stderr=subprocess.DEVNULL)
+        processes, deadline = list(cluster.processes.values()), time.monotonic() + NODE_KILL_TIMEOUT_S
+        while any(process.poll() is None for process in processes) and time.monotonic() < deadline:
+            time.sleep(0.05)
+        cluster.stop_nodes()
+        check_equal(
+            {process.returncode for process in processes}, {-signal.SIGKILL}, f"the nodes' exits at step {step}"
+        )
 
 
 def call_tools(device: Device, *calls: tuple[str, Json]) -> list[Json]:
@@ -148,8 +196,12 @@ class Household:
         daemon.wait()
         (phone.directory / "daemon.json").unlink()
 
-    def upgrade_programs(self, binary: str) -> None:
+    def upgrade_programs(self, binary: str, *, is_interrupted: bool = False) -> None:
         self.cluster.stop_nodes()
+        if is_interrupted:
+            interrupt_node_migration(self.cluster)
+            for device in self.devices:
+                interrupt_device_migration(device)
         self.cluster.binary = binary
         self.cluster.start_nodes()
         for device in self.devices:
@@ -200,22 +252,41 @@ class Household:
             phone.run("put", f"{release}/token", "second", "--replaces", tokens[0])
             check_equal(phone.get_values(f"{release}/token"), ["second"], f"a put with a token of {release}")
 
+    def check_restore(self, releases: list[str], target: WebhookTarget) -> None:
+        if releases[-1] == "0.1.0":
+            # That release had no archive.
+            self.cluster.run("cluster", "backup", "--location", self.location)
+        self.sync_devices()
+        expected, webhook_ids = list_items(self.devices[0]), list(target.request_ids)
+        self.cluster.call_service(self.id, "put", key="service", value="archived")
+        self.cluster.replace_all_disks()
+        self.cluster.run("cluster", "restore", "--location", self.location)
+        tablet = self.cluster.join_device(self.id, "tablet")
+        check_equal(tablet.get_values("service"), ["archived"], "the last archived write")
+        restored = [item for item in list_items(tablet) if item["key"] != "service"]
+        check_equal(restored, expected, "the items before any device has reported")
+        self.sync_devices(*self.handler)
+        budget = self.devices[0].run("budget", "show", "food")
+        check_equal((budget["spent"], budget["overdraft"]), (1111 * len(releases), 0), f"after the restore: {budget}")
+        check_equal(target.request_ids, webhook_ids, "the webhooks after the restore")
+
 
 def run_scenario(root: Path) -> None:
     target = WebhookTarget()
-    for path in UPGRADE_PATHS:
-        releases = path.split(",")
-        (root / path).mkdir()
+    for path, is_interrupted in itertools.product(UPGRADE_PATHS, (False, True)):
+        releases, directory = path.split(","), root / f"{path}-{is_interrupted}"
+        directory.mkdir()
         target.request_ids.clear()
-        household = Household(root / path, os.environ[RELEASE_VARIABLES[releases[0]]], target)
+        household = Household(directory, os.environ[RELEASE_VARIABLES[releases[0]]], target)
         for release in releases:
             if release != releases[0]:
                 household.upgrade_programs(os.environ[RELEASE_VARIABLES[release]])
             household.add_unfinished_work(release)
-        household.upgrade_programs(BINARY)
+        household.upgrade_programs(BINARY, is_interrupted=is_interrupted)
         household.check_views()
         household.check_results(releases, target)
         household.check_tokens()
+        household.check_restore(releases, target)
         household.cluster.stop_nodes()
 
 

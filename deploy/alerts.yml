@@ -108,6 +108,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "A shard has no archive. Run `cluster backup` until it succeeds."
+      - alert: HomestateBackupOverdue
+        expr: homestate_backup_age_seconds > 3 * homestate_backup_interval_seconds
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "No scheduled backup has succeeded for three intervals. `cluster show-archive` has the cause."
       - alert: HomestateClusterReplaced
         expr: homestate_archive_fenced_shards > 0
         labels: { severity: critical }

@@ -1,4 +1,4 @@
-//! A node's configuration file. `docs/operations.md` describes each field.
+//! A node's configuration file. `docs/operations.md` describes the main fields.
 
 use std::{
     collections::BTreeMap,
@@ -12,8 +12,8 @@ use homestate_consensus::NodeInfo;
 use homestate_storage::StorageOptions;
 use serde::{Deserialize, Serialize};
 
-pub use crate::outbox::WebhookConfig;
 use crate::{NodeId, files, rate_limit::MIN_REQUESTS_PER_SECOND};
+pub use crate::{outbox::WebhookConfig, proxy_protocol::TrustedProxy};
 
 pub const CONFIG_FORMAT_VERSION: u32 = 1;
 /// In a public address it stands for a node's id. A load balancer routes such an address to that node.
@@ -36,8 +36,11 @@ pub struct Config {
     /// One with [`NODE_PLACEHOLDER`] leads to a single node.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub public_addresses: Vec<String>,
-    /// How long the node keeps serving after SIGTERM while `/healthz` fails. By default 7 s if
-    /// `/healthz` was requested in the last minute, and otherwise 0.
+    /// The load balancers from which the node accepts the PROXY protocol, on two further ports. Empty: it has none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub trusted_proxies: Vec<TrustedProxy>,
+    /// How long the node keeps serving after SIGTERM while `/healthz` and `/readyz` fail. By default 7 s if
+    /// one of them was requested in the last minute, and otherwise 0.
     pub shutdown_delay_ms: Option<u64>,
     /// The threads that serve connections. By default, one per available core.
     pub worker_thread_count: Option<usize>,
@@ -180,7 +183,12 @@ impl Default for StorageConfig {
 
 impl Config {
     pub fn load(path: &Path) -> Result<Self> {
-        let mut config: Self = files::read_toml(path)?;
+        files::read_toml::<Self>(path)?.resolve_paths(path)
+    }
+
+    /// Validates a configuration from the file at `path`, and makes its paths absolute.
+    pub(crate) fn resolve_paths(self, path: &Path) -> Result<Self> {
+        let mut config = self;
         config.validate().with_context(|| format!("{} is invalid", path.display()))?;
         let path = std::path::absolute(path)?;
         let base = path.parent().unwrap_or(&path);

@@ -9,7 +9,7 @@ use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use subtle::ConstantTimeEq;
 
-use crate::{NodeId, files};
+use crate::{NodeId, config::Config, files};
 
 pub(crate) const AUTHORITY_FILE: &str = "authority.json";
 pub(crate) const DEVICE_ISSUER_FILE: &str = "device-issuer.json";
@@ -162,29 +162,41 @@ pub(crate) fn save_successor_id(directory: &Path, id: u64) -> Result<()> {
 }
 
 /// The content of a node's `credentials_directory`.
-pub(crate) struct NodeSecrets {
-    pub credentials: Credentials,
-    pub device_issuer: DeviceIssuer,
-    pub successor_id: Option<u64>,
+#[derive(Serialize, Deserialize)]
+pub struct NodeSecrets {
+    pub(crate) credentials: Credentials,
+    pub(crate) device_issuer: DeviceIssuer,
+    pub(crate) successor_id: Option<u64>,
+    pub(crate) generation: u64,
     admin_tokens: Vec<TokenHash>,
     service_tokens: Vec<TokenHash>,
 }
 
 impl NodeSecrets {
-    pub fn load(directory: &Path, node: NodeId) -> Result<Self> {
-        let credentials: Credentials = read_json(&directory.join(NODE_FILE))?;
-        let identity = credentials.parse_identity()?;
-        ensure!(identity == Identity::Node(node), "{} holds {identity}, expected node/{node}", directory.display());
-        Ok(Self {
-            credentials,
+    pub fn load_configured(config: &Config) -> Result<Self> {
+        Self::load(&config.credentials_directory, config.node.id)
+    }
+
+    pub(crate) fn load(directory: &Path, node: NodeId) -> Result<Self> {
+        let secrets = Self {
+            credentials: read_json(&directory.join(NODE_FILE))?,
+            generation: read_generation(directory)?,
             device_issuer: read_json(&directory.join(DEVICE_ISSUER_FILE))?,
             successor_id: read_successor_id(directory)?,
             admin_tokens: load_token_hashes(directory, Api::Admin)?,
             service_tokens: load_token_hashes(directory, Api::Service)?,
-        })
+        };
+        secrets.check_identity(node).map_err(|error| anyhow::anyhow!("{} {error}", directory.display()))?;
+        Ok(secrets)
     }
 
-    pub fn get_token_hashes(&self, api: Api) -> &[TokenHash] {
+    pub(crate) fn check_identity(&self, node: NodeId) -> Result<()> {
+        let identity = self.credentials.parse_identity()?;
+        ensure!(identity == Identity::Node(node), "holds {identity}, expected node/{node}");
+        Ok(())
+    }
+
+    pub(crate) fn get_token_hashes(&self, api: Api) -> &[TokenHash] {
         match api {
             Api::Admin => &self.admin_tokens,
             Api::Service => &self.service_tokens,

@@ -2,6 +2,7 @@
 
 use std::{
     cmp::Reverse,
+    net::SocketAddr,
     path::Path,
     sync::{Arc, OnceLock},
 };
@@ -24,7 +25,6 @@ use homestate_core::{Error, limits::MAX_MESSAGE_BYTES};
 use serde::de::DeserializeOwned;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
-    net::TcpListener,
     sync::Semaphore,
     time::timeout,
 };
@@ -35,15 +35,22 @@ use crate::{
     authentication::{check_token, recheck_token},
     connection::Stream,
     credentials::Api,
-    events, forward,
-    listener::{HANDSHAKE_TIMEOUT, accept_connection},
-    metrics, service_api,
+    events, forward, health,
+    listener::HANDSHAKE_TIMEOUT,
+    metrics,
+    proxy_protocol::ClientListener,
+    service_api,
 };
 
 pub(crate) const MAX_BODY_BYTES: usize = MAX_MESSAGE_BYTES;
 /// For clients' requests and responses. Those that other nodes forward have a budget of their own, so that two nodes
 /// never wait for each other.
 const MEMORY_BUDGET_BYTES: usize = 256 << 20;
+
+tokio::task_local! {
+    /// Of the connection that the task serves. A connection from another node has none.
+    static CLIENT_ADDRESS: SocketAddr;
+}
 
 /// Marks a request that another node forwarded. It is never forwarded again.
 #[derive(Clone)]
@@ -77,7 +84,7 @@ fn build_routes(node: &Arc<Node>) -> Router<Arc<Node>> {
     };
     let admin_routes = admin::build_router().route_layer(from_fn_with_state(node.clone(), admin::check_change_tag));
     Router::new()
-        .route("/healthz", get(check_health))
+        .merge(health::build_router())
         .route("/metrics", get(metrics::serve_metrics))
         .route("/v1/admin/openapi.json", get(async || Json(admin::build_openapi_document())))
         .route("/openapi.json", service_api::build_openapi_route())
@@ -89,17 +96,18 @@ fn build_routes(node: &Arc<Node>) -> Router<Arc<Node>> {
         .layer(from_fn(homestate_api::http::announce_close))
 }
 
-pub(crate) async fn serve_clients(node: Arc<Node>, listener: TcpListener, tls: Option<TlsAcceptor>) {
+pub(crate) async fn serve_clients(node: Arc<Node>, listener: ClientListener, tls: Option<TlsAcceptor>) {
     let connections = Arc::new(Semaphore::new(node.config.admission.max_http_connection_count));
     let routes = build_routes(&node).layer(DefaultBodyLimit::max(MAX_BODY_BYTES)).with_state(node);
     while let Ok(permit) = connections.clone().acquire_owned().await {
-        let (stream, routes, tls) = (accept_connection(&listener).await, routes.clone(), tls.clone());
+        let (incoming, routes, tls) = (listener.accept_client().await, routes.clone(), tls.clone());
         tokio::spawn(async move {
+            let Some((stream, client)) = incoming.identify_client().await else { return };
             match tls {
-                None => serve_connection(routes, stream).await,
+                None => CLIENT_ADDRESS.scope(client, serve_connection(routes, stream)).await,
                 Some(tls) => {
                     if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await {
-                        serve_connection(routes, stream).await;
+                        CLIENT_ADDRESS.scope(client, serve_connection(routes, stream)).await;
                     }
                 }
             }
@@ -118,6 +126,7 @@ pub(crate) async fn serve_forwarded_connection(node: &Arc<Node>, stream: Stream)
             .route(events::READ_PATH, post(events::handle_read))
             .route(events::WAIT_PATH, post(events::handle_wait))
             .route(admin::SHARD_HOUSEHOLDS_PATH, post(admin::handle_shard_households))
+            .route(admin::SHARD_BACKUP_PATH, post(admin::handle_shard_backup))
             .route(admin::FIND_EXTERNAL_IDS_PATH, post(admin::handle_find_external_ids))
             .layer(Extension(FromNode))
             .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
@@ -138,8 +147,9 @@ async fn log_operation(request: Request, next: Next) -> Response {
         return next.run(request).await;
     }
     let (method, uri) = (request.method().clone(), request.uri().clone());
+    let client = CLIENT_ADDRESS.try_get().ok().map(tracing::field::display);
     let response = next.run(request).await;
-    tracing::info!(%method, path = uri.path(), status = response.status().as_u16(), "admin operation");
+    tracing::info!(client, %method, path = uri.path(), status = response.status().as_u16(), "admin operation");
     response
 }
 
@@ -185,12 +195,6 @@ fn replace_directories(text: &str, credentials_directory: &Path, data_directory:
         "" => text,
         path => text.replace(path, name),
     })
-}
-
-/// Fails on a node that a load balancer should avoid.
-async fn check_health(State(node): State<Arc<Node>>) -> NodeResult<Json<serde_json::Value>> {
-    node.health.answer_health_check().await?;
-    Ok(Json(serde_json::json!({ "node": node.get_id(), "status": "ok" })))
 }
 
 #[cfg(test)]

@@ -29,11 +29,13 @@ mod forward;
 mod health;
 pub mod household;
 mod http;
+mod join_secret;
 pub mod launcher;
 mod listener;
 mod metrics;
 mod node;
 mod outbox;
+mod proxy_protocol;
 mod public_addresses;
 mod rate_limit;
 mod server;
@@ -50,6 +52,7 @@ pub use homestate_consensus::NodeId;
 pub use self::{
     descriptors::raise_descriptor_limit,
     error::{NodeError, NodeResult},
+    join_secret::{JoinOptions, load_join_secret},
     metrics::COUNT_DROPPED_LOG_LINES,
     node::Node,
     server::{check_config, run_server},

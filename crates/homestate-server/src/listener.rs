@@ -10,7 +10,13 @@ use tokio::{
     time::timeout,
 };
 
-use crate::{Node, admission::Class, connection::Connection, enrollment, forward};
+use crate::{
+    Node,
+    admission::Class,
+    connection::Connection,
+    enrollment, forward,
+    proxy_protocol::{ClientListener, Incoming},
+};
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Shorter than the 5 s after which a device dials another node, which would only relay its session to this one. A
@@ -62,10 +68,10 @@ pub(crate) fn configure_socket(socket: &Socket) -> io::Result<()> {
 }
 
 /// Waits for the next connection. An error, such as the descriptor limit, only delays it.
-pub(crate) async fn accept_connection(listener: &TcpListener) -> TcpStream {
+pub(crate) async fn accept_connection(listener: &TcpListener) -> (TcpStream, SocketAddr) {
     loop {
         match listener.accept().await {
-            Ok((stream, _)) => return stream,
+            Ok(accepted) => return accepted,
             Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
@@ -76,12 +82,12 @@ pub(crate) async fn accept_connection(listener: &TcpListener) -> TcpStream {
 }
 
 /// Closes `listener` if the node is revoked, so that devices go on to other nodes at once.
-pub(crate) async fn serve_devices(node: Arc<Node>, listener: TcpListener) {
+pub(crate) async fn serve_devices(node: Arc<Node>, listener: ClientListener) {
     let handshakes = Arc::new(Semaphore::new(node.config.admission.max_handshake_count));
     let accept_connections = async {
         while let Ok(permit) = handshakes.clone().acquire_owned().await {
-            let stream = accept_connection(&listener).await;
-            node.executor.spawn(serve_connection(node.clone(), stream, permit)).detach();
+            let incoming = listener.accept_client().await;
+            node.executor.spawn(serve_connection(node.clone(), incoming, permit)).detach();
         }
     };
     tokio::select! {
@@ -131,7 +137,8 @@ async fn wait_for_disconnect(stream: &TcpStream) {
     }
 }
 
-async fn serve_connection(node: Arc<Node>, stream: TcpStream, permit: OwnedSemaphorePermit) {
+async fn serve_connection(node: Arc<Node>, incoming: Incoming, permit: OwnedSemaphorePermit) {
+    let Some((stream, client)) = incoming.identify_client().await else { return };
     let trust = node.trust.get_device_trust();
     let accepted = match timeout(HANDSHAKE_TIMEOUT, run_handshake(&node, &trust.acceptor, stream)).await {
         Ok(Ok(accepted)) => accepted,
@@ -142,7 +149,7 @@ async fn serve_connection(node: Arc<Node>, stream: TcpStream, permit: OwnedSemap
                     static FIRST_MISMATCH: std::sync::Once = std::sync::Once::new();
                     FIRST_MISMATCH.call_once(|| tracing::warn!(%error, "refusing the clients of another release"));
                 }
-                error => tracing::debug!(?error, "handshake failed"),
+                error => tracing::debug!(?error, %client, "handshake failed"),
             }
             node.metrics.handshake_failures.inc();
             return;
@@ -152,6 +159,7 @@ async fn serve_connection(node: Arc<Node>, stream: TcpStream, permit: OwnedSemap
     node.metrics.resumed_handshakes.inc_by(accepted.stream.is_resumed().into());
     match (accepted.protocol, accepted.identity.clone()) {
         (Protocol::Sync, Some(Identity::Device(identity))) => {
+            tracing::debug!(%client, household = %identity.household, device = %identity.principal.device, "a device has connected");
             match node.connections.admit_connection(permit) {
                 Ok(slot) => {
                     let connection =

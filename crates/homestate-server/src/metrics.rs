@@ -186,6 +186,7 @@ pub(crate) async fn serve_metrics(State(node): State<Arc<Node>>) -> NodeResult<i
     samples
         .into_iter()
         .chain(node.sample_archive_metrics())
+        .chain(crate::admin::sample_schedule_metrics(&node))
         .for_each(|(name, help, value)| sampled.register(name, help, ConstGauge::new(value as i64)));
     let evictions = ConstCounter::new(connections.evicted_count);
     sampled.register("evicted_connections", "Connections closed at the limit, to admit another", evictions);

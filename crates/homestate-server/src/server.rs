@@ -30,6 +30,7 @@ use crate::{
     health, http, listener,
     metrics::Metrics,
     outbox,
+    proxy_protocol::{ClientListener, PROXY_PORT_OFFSET},
     public_addresses::PublicAddresses,
     settings,
     state_machine::StorageStateMachine,
@@ -45,7 +46,7 @@ const SESSION_CLOSE_DELAY: Duration = Duration::from_millis(100);
 pub(crate) const FIRST_START_VARIABLE: &str = "HOMESTATE_FIRST_START";
 
 /// Runs a node until SIGINT or SIGTERM. Call it outside any runtime.
-pub fn run_server(mut config: Config) -> Result<()> {
+pub fn run_server(mut config: Config, secrets: NodeSecrets) -> Result<()> {
     if let Err(error) = crate::raise_descriptor_limit() {
         tracing::warn!(%error, "cannot raise the descriptor limit");
     }
@@ -63,16 +64,16 @@ pub fn run_server(mut config: Config) -> Result<()> {
         .thread_name("worker")
         .enable_all()
         .build()?;
-    let result = runtime.block_on(run_node(config, worker_count));
+    let result = runtime.block_on(run_node(config, secrets, worker_count));
     runtime.shutdown_background();
     result
 }
 
-async fn run_node(config: Config, worker_count: usize) -> Result<()> {
+async fn run_node(config: Config, secrets: NodeSecrets, worker_count: usize) -> Result<()> {
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     // With a handler, a write past the file size limit fails as on a full disk, and does not kill the process.
     let _file_size_signal = signal(SignalKind::from_raw(libc::SIGXFSZ))?;
-    let (node, listeners) = start_node(config, worker_count)?;
+    let (node, listeners) = start_node(config, secrets, worker_count)?;
     tracing::info!(node = node.get_id(), address = node.config.node.device_address, "the node has started");
     tokio::select! {
         _ = interrupt.recv() => {}
@@ -109,8 +110,7 @@ fn build_initial_map(config: &Config) -> Result<ClusterMap> {
 }
 
 /// Dropping the returned tasks closes the listeners.
-fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet<()>)> {
-    let secrets = NodeSecrets::load(&config.credentials_directory, config.node.id)?;
+fn start_node(config: Config, secrets: NodeSecrets, worker_count: usize) -> Result<(Arc<Node>, JoinSet<()>)> {
     let outbox = outbox::Outbox::new(&config.webhooks)?;
     outbox.set_connection_limit(config.admission.max_webhook_connection_count);
     let settings_digest = announcements::compute_settings_digest(&config.webhooks)?;
@@ -138,29 +138,38 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
         announcements::write_initial_placement(&config);
     }
 
-    let bind = |address: &str| {
+    let bind = |address: &str, port_offset: u16| {
         // 0.0.0.0 stands for every interface, and does not accept IPv6 connections.
         let needs_ipv6 = config.listen_ip.is_unspecified() && get_host(address).parse::<Ipv6Addr>().is_ok();
         let listen_ip = if needs_ipv6 { Ipv6Addr::UNSPECIFIED.into() } else { config.listen_ip };
-        let local_address = SocketAddr::new(listen_ip, parse_port(address)?);
+        let port = parse_port(address)?.checked_add(port_offset);
+        let local_address = SocketAddr::new(listen_ip, port.context("the PROXY protocol's port is above 65535")?);
         listener::bind_listener(local_address).with_context(|| format!("cannot listen on {local_address}"))
+    };
+    let bind_clients = |address: &str| {
+        let proxied = (!config.trusted_proxies.is_empty()).then(|| bind(address, PROXY_PORT_OFFSET)).transpose()?;
+        anyhow::Ok(ClientListener {
+            direct: TcpListener::from_std(bind(address, 0)?)?,
+            proxied: proxied.map(TcpListener::from_std).transpose()?,
+            trusted_proxies: config.trusted_proxies.clone(),
+        })
     };
     let executor = Executor::start(worker_count.try_into()?, || set_time_slice(EXECUTOR_TIME_SLICE))?;
     let device_listener = {
         let _reactor = executor.enter();
-        TcpListener::from_std(bind(&config.node.device_address)?)?
+        bind_clients(&config.node.device_address)?
     };
-    let http_listener = TcpListener::from_std(bind(&config.node.http_address)?)?;
+    let http_listener = bind_clients(&config.node.http_address)?;
     let is_first_start = std::env::var_os(FIRST_START_VARIABLE).is_some();
     let bootstrap_delay_ms = if is_first_start { 0 } else { config.consensus.get_max_reconnect_delay_ms() };
     let awaits_bootstrap = !crate::bootstrap::get_marker_path(&config.data_directory).exists();
     let consensus_config = homestate_consensus::Config {
         node: config.node.id,
         wal_directory,
-        listener: bind(&config.node.peer_address)?,
+        listener: bind(&config.node.peer_address, 0)?,
         peer_address: Some(config.node.peer_address.clone()),
         credentials: credentials.clone(),
-        generation: crate::credentials::read_generation(&config.credentials_directory)?,
+        generation: secrets.generation,
         initial_map: build_initial_map(&config)?,
         options: homestate_consensus::Options { bootstrap_delay_ms, awaits_bootstrap, ..config.consensus.clone() },
         clock: test_controls.clone().map_or(Arc::new(SystemClock), |controls| controls as Arc<dyn Clock>),
@@ -220,6 +229,7 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
     tokio::spawn(crate::events::follow_progress(node.clone()));
     tokio::spawn(crate::erasure::clear_shards(node.clone(), expired_indexes));
     tokio::spawn(crate::admin::replicate_external_ids(node.clone()));
+    tokio::spawn(crate::admin::run_backup_schedule(node.clone()));
     tokio::spawn(settings::push_directives(node.clone()));
     tokio::spawn(announcements::refresh_settings_digest(node.clone()));
     tokio::spawn(announcements::report_settings(node.clone()));

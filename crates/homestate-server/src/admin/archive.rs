@@ -14,7 +14,7 @@ use homestate_backup::{
 use homestate_consensus::{CommandId, ShardId};
 use tokio::time::timeout;
 
-use super::{Done, backup_types::*, command::begin_archive_command};
+use super::{Done, backup_schedule, backup_types::*, command::begin_archive_command};
 use crate::{
     Node, NodeError, NodeResult,
     archive::{
@@ -42,6 +42,8 @@ pub async fn get_archive_status(State(node): State<Arc<Node>>) -> NodeResult<Jso
         drill: phase.is_some_and(ArchivePhase::is_drill),
         has_sealed_directory: has_sealed_directory(&node),
         may_lack_enrollments: may_lack_enrollments(&node),
+        schedule: backup_schedule::get_schedule(&node),
+        scheduled_runs: backup_schedule::get_runs(&node),
     }))
 }
 

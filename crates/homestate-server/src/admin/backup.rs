@@ -40,12 +40,23 @@ pub async fn start_backup(
     let repository = open_responsive_repository(&request.location).await?;
     check_legacy_ownership(&node, &repository).await?;
     let archive = select_backup_archive(&node, &headers, &repository, &request).await?;
+    let plan = plan_backup(&node, &repository, request.location, archive).await?;
+    Ok(Json(BackupPlan { full: request.full, ..plan }))
+}
+
+/// Returns the plan of an incremental backup to `repository`, which is at `location`.
+pub(super) async fn plan_backup(
+    node: &Node,
+    repository: &Repository,
+    location: String,
+    archive: Option<u64>,
+) -> NodeResult<BackupPlan> {
     let backup = repository.allocate_backup_id(SystemClock.get_wall_time_ms()).await?;
     if let Some(archive_id) = archive {
-        write_archive_summary(&node, &repository, archive_id).await?;
+        write_archive_summary(node, repository, archive_id).await?;
     }
-    let (StartBackup { location, full, .. }, shard_count) = (request, node.consensus.get_cluster_map().shard_count);
-    Ok(Json(BackupPlan { location, backup, shard_count, archive, full, ..BackupPlan::default() }))
+    let shard_count = node.consensus.get_cluster_map().shard_count;
+    Ok(BackupPlan { location, backup, shard_count, archive, ..BackupPlan::default() })
 }
 
 pub(super) fn check_not_restoring(setting: Option<&ArchiveSetting>) -> NodeResult<()> {

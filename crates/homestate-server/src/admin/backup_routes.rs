@@ -1,8 +1,8 @@
 //! The admin API's routes for backups, the archive and restores.
 
 use super::{
-    Done, Method, archive::*, backup::*, backup_types::*, mount_probe, restore::*, restore_losses::*, routes::Routes,
-    shard_recovery::*,
+    Done, Method, archive::*, backup::*, backup_schedule::*, backup_types::*, mount_probe, restore::*,
+    restore_losses::*, routes::Routes, shard_recovery::*,
 };
 
 #[rustfmt::skip]
@@ -16,6 +16,8 @@ pub(super) fn build_backup_routes() -> Routes {
             "Make a backup restorable, and optionally delete older ones. Repeat until `done`.")
         .add::<PruneBackups, BackupProgress, _>(Method::POST, "/backups/prune", prune_backups,
             "Verify the newest backups, and delete the older ones, to make room at a full location. Repeat until `done`.")
+        .add::<SetBackupSchedule, Done, _>(Method::PUT, "/cluster/backup-schedule", set_backup_schedule,
+            "Let the cluster back up to its archive's location at an interval and delete older backups, or end that.")
         .add::<MountProbe, Done, _>(Method::POST, "/backups/probe", mount_probe::probe_mount,
             "Write, look for or delete an object that shows whether two nodes have the same location.")
         .add::<BackupLocation, BackupList, _>(Method::POST, "/backups/list", list_backups,
@@ -25,7 +27,7 @@ pub(super) fn build_backup_routes() -> Routes {
         .add::<VerifyShard, BackupProgress, _>(Method::POST, "/shards/{shard}/verify", verify_led_shard,
             "As `/backups/verify`, and check that the archive has all that the shard's leader knows to be archived.")
         .add::<(), ArchiveStatus, _>(Method::GET, "/archive", get_archive_status,
-            "Report where the cluster archives its log.")
+            "Report where the cluster archives its log, and its scheduled backups.")
         .add::<(), ArchiveStopped, _>(Method::DELETE, "/archive", stop_archive,
             "Close the archive until the next backup, and release what waits for it. Its location must be reachable.")
         .add::<NewLineage, ArchiveStopped, _>(Method::POST, "/archive/abandon", abandon_archive,

@@ -275,6 +275,10 @@ pub struct ArchiveStatus {
     pub has_sealed_directory: bool,
     /// A restore may have lost the enrollment of a device, which a new device issuer would lock out.
     pub may_lack_enrollments: bool,
+    #[serde(default)]
+    pub schedule: Option<super::BackupSchedule>,
+    #[serde(default)]
+    pub scheduled_runs: super::BackupRuns,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]

@@ -66,6 +66,7 @@ pub struct AdminClient {
     client: Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
     scheme: &'static str,
     nodes: Arc<[(NodeId, String)]>,
+    balancer_address: Option<Arc<str>>,
     authorization: Arc<str>,
     /// Signs the requests that a node without a quorum serves.
     authority: Option<Arc<CertificateAuthority>>,
@@ -92,6 +93,7 @@ impl AdminClient {
             scheme: if root_pem.is_some() { "https" } else { "http" },
             preferred_index: Arc::new(AtomicUsize::new(rand::random_range(0..nodes.len()))),
             nodes: nodes.into(),
+            balancer_address: None,
             authorization: format!("Bearer {admin_token}").into(),
             authority: None,
             retry_timeout: Duration::from_secs(20),
@@ -113,6 +115,21 @@ impl AdminClient {
 
     pub(crate) fn with_authority(self, authority: Option<CertificateAuthority>) -> Self {
         Self { authority: authority.map(Arc::new), ..self }
+    }
+
+    /// Sends the requests that any node may serve to a load balancer at `address`. Those for one node still go to that
+    /// node, as do all requests of a client from [`Self::with_nodes`].
+    pub fn with_balancer(self, address: Option<String>) -> Self {
+        Self { balancer_address: address.map(Arc::from), ..self }
+    }
+
+    pub fn has_balancer(&self) -> bool {
+        self.balancer_address.is_some()
+    }
+
+    /// Returns where a request goes for which the node at `index` is as good as any.
+    fn get_shared_address(&self, index: usize) -> &str {
+        self.balancer_address.as_deref().unwrap_or(&self.nodes[index].1)
     }
 
     pub fn count_nodes(&self) -> usize {
@@ -147,7 +164,7 @@ impl AdminClient {
     /// Returns a client of `nodes`, which must not be empty, with the same credentials.
     pub fn with_nodes(&self, nodes: Vec<(NodeId, String)>) -> Self {
         let preferred_index = Arc::new(AtomicUsize::new(rand::random_range(0..nodes.len())));
-        Self { nodes: nodes.into(), preferred_index, ..self.clone() }
+        Self { nodes: nodes.into(), preferred_index, balancer_address: None, ..self.clone() }
     }
 
     /// Returns a client that also has the members in `status`. For one that is up, it uses the address in `status`.
@@ -175,7 +192,9 @@ impl AdminClient {
         let (mut best, mut refusal) = (ClusterStatus { nodes, ..Default::default() }, None);
         let first_index = self.preferred_index.load(Ordering::Relaxed);
         for index in (first_index..self.nodes.len()).chain(0..first_index) {
-            match self.send(&self.nodes[index].1, Method::GET, "/v1/admin/cluster", Bytes::new(), STATUS_TIMEOUT).await
+            match self
+                .send(self.get_shared_address(index), Method::GET, "/v1/admin/cluster", Bytes::new(), STATUS_TIMEOUT)
+                .await
             {
                 Ok(body) => best = std::cmp::max_by_key(decode_json(&body)?, best, count_up),
                 Err(error) if error.is_transient() => {}
@@ -339,7 +358,7 @@ impl AdminClient {
 
     async fn send_to_preferred(&self, method: Method, path: &str, body: Bytes, limit: Duration) -> Result<Bytes> {
         let index = self.preferred_index.load(Ordering::Relaxed);
-        let result = self.send(&self.nodes[index].1, method, path, body, limit).await;
+        let result = self.send(self.get_shared_address(index), method, path, body, limit).await;
         if result.as_ref().is_err_and(|error| error.is_transient() || error.is_unauthenticated()) {
             let next_index = (index + 1) % self.nodes.len();
             let _ = self.preferred_index.compare_exchange(index, next_index, Ordering::Relaxed, Ordering::Relaxed);

@@ -3,6 +3,7 @@
 mod archive;
 mod backup;
 mod backup_routes;
+mod backup_schedule;
 mod backup_tasks;
 mod backup_types;
 mod change_tags;
@@ -38,6 +39,9 @@ pub use hyper::Method;
 
 use self::routes::{Binary, Routes};
 pub(crate) use self::{
+    backup_schedule::{
+        BACKUP_SCHEDULE_RECORD, SHARD_BACKUP_PATH, handle_shard_backup, run_backup_schedule, sample_schedule_metrics,
+    },
     backup_tasks::BackupTasks,
     change_tags::{ChangeTags, check_change_tag},
     client_lease::ClientLease,
@@ -52,6 +56,7 @@ pub(crate) use self::{
     provisioning::{admit_provisioning_request, is_provisioning_token},
 };
 pub use self::{
+    backup_schedule::{BackupRuns, BackupSchedule, SetBackupSchedule},
     backup_tasks::MAX_RUNNING_STEP_COUNT,
     backup_types::*,
     client::{AdminClient, AdminError},

@@ -72,7 +72,8 @@ pub(crate) async fn check_nonce(
     };
     let failure = build_precondition_failure(request.headers(), issued);
     // A load balancer sends the repetition to any node. A shard's step already runs at its leader.
-    let may_forward = is_step && !route.starts_with("/shards/") && request.extensions().get::<FromNode>().is_none();
+    let is_for_any_node = !route.starts_with("/shards/") && !route.starts_with("/node");
+    let may_forward = is_for_any_node && request.extensions().get::<FromNode>().is_none();
     match presented.and_then(parse_issuer).filter(|issuer| may_forward && *issuer != node.get_id()) {
         Some(issuer) => Err(forward::forward_to_node(node, issuer, request)
             .await

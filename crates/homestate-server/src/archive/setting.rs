@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     Node, NodeError, NodeResult,
-    admin::SealedDirectory,
+    admin::{BACKUP_SCHEDULE_RECORD, SealedDirectory},
     credentials::{ADMIN_TOKEN_FILE, Api, PROVISIONING_TOKEN_FILE, SERVICE_TOKEN_FILE, TokenHash},
     settings::BACKED_UP_RECORDS,
     sign_in::SIGN_IN_RECORD,
@@ -38,7 +38,7 @@ const LOST_ENROLLMENTS_RECORD: &str = "lost_enrollments";
 /// A restored cluster takes them from the backup unless it has them, as it does [`BACKED_UP_RECORDS`].
 const INHERITED_RECORDS: [&str; 3] = [WEBHOOK_SECRETS_RECORD, SEALED_DIRECTORY_RECORD, LOST_ENROLLMENTS_RECORD];
 /// They are inherited too, and a stored value replaces an earlier one in a surviving map.
-const CREDENTIAL_RECORDS: [&str; 2] = [SIGN_IN_RECORD, PROVISIONING_TOKEN_FILE];
+const REPLACEABLE_RECORDS: [&str; 3] = [SIGN_IN_RECORD, PROVISIONING_TOKEN_FILE, BACKUP_SCHEDULE_RECORD];
 /// A backup also has them, and a restored cluster takes its own from the cluster directory.
 const IDENTITY_RECORDS: [&str; 3] = [LINEAGE_RECORD, ADMIN_TOKEN_FILE, SERVICE_TOKEN_FILE];
 const MAX_UPDATE_ATTEMPT_COUNT: usize = 8;
@@ -217,7 +217,7 @@ pub(super) async fn write_commanded_settings(node: &Node, setting: &ArchiveSetti
         let mut state: ClusterState = system::decode_value(&encoded_state)?;
         for (key, value) in system::decode_value::<ClusterState>(&stored_state)?.records {
             if (setting.phase == ArchivePhase::Restoring
-                || [BACKED_UP_RECORDS, CREDENTIAL_RECORDS].concat().contains(&key.as_str()))
+                || [&BACKED_UP_RECORDS[..], &REPLACEABLE_RECORDS].concat().contains(&key.as_str()))
                 && is_command_later(&map, &key, stored_version)? != Some(true)
             {
                 state.records.insert(key, value);
@@ -251,7 +251,7 @@ pub(crate) async fn recover_settings(node: &Node, repository: &Repository, allow
     {
         node.settings.set_setting_unless_changed(map_version, OUTBOX_PAUSED_RECORD, &is_paused).await?;
     }
-    for (key, value) in records.iter().filter(|(key, _)| CREDENTIAL_RECORDS.contains(&key.as_str())) {
+    for (key, value) in records.iter().filter(|(key, _)| REPLACEABLE_RECORDS.contains(&key.as_str())) {
         if !map.records.contains_key(key) || is_command_later(&map, key, version)? == Some(false) {
             node.settings.set_record_unless_changed(map_version, key, value.clone()).await?;
         }
@@ -351,7 +351,7 @@ pub(super) async fn update_archive_setting(
 }
 
 fn is_inherited(key: &str) -> bool {
-    BACKED_UP_RECORDS.contains(&key) || INHERITED_RECORDS.contains(&key) || CREDENTIAL_RECORDS.contains(&key)
+    BACKED_UP_RECORDS.contains(&key) || INHERITED_RECORDS.contains(&key) || REPLACEABLE_RECORDS.contains(&key)
 }
 
 fn build_command(command: CommandId, key: &str, value: Option<Vec<u8>>) -> ClusterChange {

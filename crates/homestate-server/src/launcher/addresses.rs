@@ -44,8 +44,19 @@ pub fn parse_node_addresses(id: NodeId, zone: &str, text: &str) -> Result<NodeAd
     let (_, port) = parse_address(&address)?;
     ensure!(port.checked_add(2).is_some(), "{text:?} leaves no room for three ports");
     ensure!(!zone.is_empty(), "the zone of {text:?} is empty");
-    ensure!(zone.splitn(2, '/').all(|name| !name.is_empty()), "{zone:?} is neither ZONE nor REGION/ZONE");
+    check_zone(zone)?;
     Ok(NodeAddresses::from_base_port(id, zone, address.rsplit_once(':').expect("it has a port").0, port))
+}
+
+pub(super) fn check_api_host(host: &str) -> Result<()> {
+    let name = rustls::pki_types::ServerName::try_from(host);
+    name.map(drop)
+        .with_context(|| format!("the API host {host:?} must be a host name or an IP address, without a port"))
+}
+
+pub(crate) fn check_zone(zone: &str) -> Result<()> {
+    ensure!(zone.splitn(2, '/').all(|name| !name.is_empty()), "{zone:?} is neither ZONE nor REGION/ZONE");
+    Ok(())
 }
 
 /// Fails if an address of `node` is invalid, is repeated, or belongs to a member with another id.

@@ -34,7 +34,8 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
-use self::addresses::{build_loopback_node, find_free_base_port, parse_address};
+pub(crate) use self::addresses::check_zone;
+use self::addresses::{build_loopback_node, check_api_host, find_free_base_port, parse_address};
 pub use self::{
     addresses::{check_addresses, choose_loopback_addresses, parse_node_addresses},
     lineage::PendingLineage,
@@ -69,6 +70,9 @@ pub struct ClusterOptions {
     pub http_tls: bool,
     #[serde(default)]
     pub public_addresses: Vec<String>,
+    /// The host names or IP addresses that every node's certificate also has, for HTTPS through a load balancer.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub api_hosts: Vec<String>,
     pub worker_thread_count: Option<usize>,
     pub store_idle_timeout_s: Option<NonZeroU32>,
     #[serde(default)]
@@ -89,6 +93,7 @@ impl ClusterOptions {
             listen_ip: Ipv4Addr::UNSPECIFIED.into(),
             http_tls: true,
             public_addresses: Vec::new(),
+            api_hosts: Vec::new(),
             worker_thread_count: None,
             store_idle_timeout_s: None,
             enable_test_controls: false,
@@ -136,6 +141,7 @@ struct Manifest {
 pub struct ClusterDirectory {
     path: PathBuf,
     manifest: Manifest,
+    balancer_address: Option<String>,
 }
 
 impl ClusterDirectory {
@@ -164,6 +170,7 @@ impl ClusterDirectory {
         for address in &options.public_addresses {
             parse_address(&address.replace(crate::config::NODE_PLACEHOLDER, "1"))?;
         }
+        options.api_hosts.iter().try_for_each(|host| check_api_host(host))?;
         let bootstrap = BootstrapConfig {
             replication_factor: options.replication_factor.unwrap_or(options.nodes.len().min(3) as u8),
             initial_shard_count: options.shard_count.unwrap_or(SHARDS_PER_NODE * options.nodes.len() as u32),
@@ -178,7 +185,7 @@ impl ClusterDirectory {
             options,
             bootstrap,
         };
-        let directory = Self { path: std::path::absolute(path)?, manifest };
+        let directory = Self { path: std::path::absolute(path)?, manifest, balancer_address: None };
         for node in directory.get_nodes() {
             check_addresses(node, directory.get_nodes())?;
         }
@@ -201,7 +208,24 @@ impl ClusterDirectory {
         let version = manifest.format_version;
         ensure!(version == CONFIG_FORMAT_VERSION, "{MANIFEST_FILE} has the unknown format version {version}");
         ensure!(!manifest.options.nodes.is_empty(), "{MANIFEST_FILE} lists no node");
-        Ok(Self { path: std::path::absolute(path)?, manifest })
+        Ok(Self { path: std::path::absolute(path)?, manifest, balancer_address: None })
+    }
+
+    /// See [`AdminClient::with_balancer`].
+    pub fn with_balancer(self, balancer_address: Option<String>) -> Result<Self> {
+        balancer_address.as_deref().map(parse_address).transpose()?;
+        Ok(Self { balancer_address, ..self })
+    }
+
+    /// Adds to the [`ClusterOptions::api_hosts`] of the certificates that this directory issues from now on.
+    pub fn add_api_hosts(&mut self, hosts: Vec<String>) -> Result<()> {
+        for host in hosts {
+            check_api_host(&host)?;
+            if !self.manifest.options.api_hosts.contains(&host) {
+                self.manifest.options.api_hosts.push(host);
+            }
+        }
+        Ok(())
     }
 
     pub fn get_options(&self) -> &ClusterOptions {
@@ -232,6 +256,14 @@ impl ClusterDirectory {
         self.get_node_directory(node).join("data")
     }
 
+    /// Returns the one string that `node` needs to run.
+    pub fn encode_join_secret(&self, node: NodeId) -> Result<String> {
+        ensure!(self.get_nodes().iter().any(|member| member.id == node), "{MANIFEST_FILE} lists no node {node}");
+        let path = self.get_config_path(node);
+        ensure!(path.exists(), "this cluster directory has no nodes/{node}; `cluster reissue-node` writes a new one");
+        crate::join_secret::encode_join_secret(&path)
+    }
+
     /// Returns the argument list that runs a node. `program` is the `homestate` binary.
     pub fn build_command(&self, program: &Path, node: NodeId) -> Vec<String> {
         let config_path = self.get_config_path(node).display().to_string();
@@ -256,7 +288,8 @@ impl ClusterDirectory {
         let nodes = self.get_nodes().iter().map(|node| (node.id, node.http_address.clone())).collect();
         // A cluster with a leader needs no authority, so an unreadable file fails no command.
         let authority = self.read_authority().ok().flatten();
-        Ok(AdminClient::new(nodes, &token, root_pem.as_deref())?.with_authority(authority))
+        let client = AdminClient::new(nodes, &token, root_pem.as_deref())?;
+        Ok(client.with_authority(authority).with_balancer(self.balancer_address.clone()))
     }
 
     fn build_config(&self, node: &NodeAddresses) -> Config {
@@ -275,6 +308,7 @@ impl ClusterDirectory {
             listen_ip: options.listen_ip,
             http_tls: options.http_tls,
             public_addresses: options.public_addresses.clone(),
+            trusted_proxies: Vec::new(),
             shutdown_delay_ms: None,
             worker_thread_count: options.worker_thread_count,
             store_idle_timeout_s: options.store_idle_timeout_s,
@@ -294,7 +328,8 @@ impl ClusterDirectory {
     /// Issues a certificate for the node's host, and then writes `config`.
     fn write_node(&self, secrets: &ClusterSecrets, config: &Config) -> Result<()> {
         let (id, host) = (config.node.id, get_host(&config.node.http_address).to_owned());
-        secrets.issue_node(id, &[host], &self.get_credentials_directory(id))?;
+        let hosts = [&[host], &self.manifest.options.api_hosts[..]].concat();
+        secrets.issue_node(id, &hosts, &self.get_credentials_directory(id))?;
         if let Some(successor_id) = credentials::read_successor_id(&self.path)? {
             credentials::save_successor_id(&self.get_credentials_directory(id), successor_id)?;
         }

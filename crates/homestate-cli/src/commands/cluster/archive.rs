@@ -12,7 +12,7 @@ use serde_json::json;
 use super::{
     ClusterArgs,
     backup::{self, BackupArgs, resolve_location, run_shard_steps, run_step},
-    restore,
+    backup_schedule, restore,
     shared_location::check_shared_location,
 };
 use crate::output::Output;
@@ -24,13 +24,15 @@ const SEALED_COPY_TIMEOUT: Duration = Duration::from_secs(15);
 pub enum Command {
     /// Back up what has changed since the last backup, while the cluster serves. The first backup starts the archive
     Backup(BackupArgs),
+    /// Let the cluster back up to its archive's location at an interval, and delete older backups
+    ScheduleBackups(backup_schedule::Args),
     /// List the complete backups at a location
     ListBackups(backup::LocationArgs),
     /// Read and check everything that a restore would use, and change nothing
     VerifyBackup(backup::VerifyArgs),
     /// Restore the cluster, its stalled shards or one household. The replaced cluster then confirms nothing further
     Restore(restore::RestoreArgs),
-    /// Show where the cluster archives its log
+    /// Show where the cluster archives its log, and its scheduled backups
     ShowArchive(ClusterArgs),
     /// Back up to another location, and archive there from now on
     MoveArchive {
@@ -76,6 +78,7 @@ pub struct RecoverArgs {
 pub async fn run_command(command: Command) -> Result<Output> {
     match command {
         Command::Backup(args) => backup::back_up_cluster(&args, false).await,
+        Command::ScheduleBackups(args) => backup_schedule::set_schedule(args).await,
         Command::ListBackups(args) => backup::list_backups(args).await,
         Command::VerifyBackup(args) => backup::verify_backup(args).await,
         Command::Restore(args) => restore::run_restore(args).await,
@@ -103,7 +106,7 @@ async fn show_archive(cluster: ClusterArgs) -> Result<Output> {
         Some(location) => format!("The cluster archives its log to {location}."),
         None => "The cluster has no archive. The next backup starts one.".to_owned(),
     };
-    Ok(Output::new(&status, text))
+    Ok(Output::new(&status, format!("{text}\n{}", backup_schedule::describe_runs(&status))))
 }
 
 async fn move_archive(args: BackupArgs, new_lineage: bool) -> Result<Output> {

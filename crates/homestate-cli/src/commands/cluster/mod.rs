@@ -3,6 +3,7 @@
 mod archive;
 mod auth;
 mod backup;
+mod backup_schedule;
 mod maintenance;
 mod nodes;
 mod restore;
@@ -30,6 +31,8 @@ pub enum Command {
     Up(up::Args),
     /// Write the credentials and configuration of a cluster on other hosts
     Init(nodes::InitArgs),
+    /// Print the secret with which one node runs, in place of a copy of its directory
+    ShowJoinSecret(NodeArgs),
     /// Let empty nodes form a new cluster, and wait until it serves
     Bootstrap(ClusterArgs),
     /// Show the nodes, and the shards that are stalled or degraded. Exit 1 if one is stalled, a restore is
@@ -91,11 +94,14 @@ pub struct ClusterArgs {
     /// The directory with the cluster's addresses and admin token
     #[arg(long, env = "HOMESTATE_CLUSTER", value_name = "DIRECTORY")]
     cluster: PathBuf,
+    /// A load balancer in front of the nodes' HTTP ports. A request for one node still goes to that node
+    #[arg(long, env = "HOMESTATE_API_ADDRESS", value_name = "HOST:PORT")]
+    api_address: Option<String>,
 }
 
 impl ClusterArgs {
     pub fn open_directory(&self) -> Result<ClusterDirectory> {
-        ClusterDirectory::open(&self.cluster)
+        ClusterDirectory::open(&self.cluster)?.with_balancer(self.api_address.clone())
     }
 
     pub fn build_client(&self) -> Result<AdminClient> {
@@ -127,6 +133,7 @@ pub fn run_command(command: Command) -> Result<Output> {
         match command {
             Command::Up(args) => up::run_cluster(args).await,
             Command::Init(args) => nodes::init_cluster(args).await,
+            Command::ShowJoinSecret(args) => nodes::show_join_secret(args),
             Command::Bootstrap(cluster) => maintenance::bootstrap_cluster(cluster).await,
             Command::Status(cluster) => status::show_status(cluster).await,
             Command::SafeToStop(args) => status::check_safe_to_stop(args).await,

@@ -41,6 +41,9 @@ pub struct InitArgs {
     /// to one node. Sessions then go to their leader and are not relayed.
     #[arg(long = "public-address")]
     public_addresses: Vec<String>,
+    /// A load balancer's name or IP address, for which every node's HTTPS certificate is valid too. Repeat it for several
+    #[arg(long = "api-host", value_name = "HOST")]
+    api_hosts: Vec<String>,
     /// The directory of a lost cluster. The new one gets its authority, tokens and settings, for `cluster restore`
     #[arg(long, value_name = "DIRECTORY", conflicts_with = "shards")]
     from: Option<PathBuf>,
@@ -83,6 +86,9 @@ pub struct ReissueArgs {
     /// The node's new address [default: its current one]
     #[arg(long, value_name = "HOST[:PORT]")]
     host: Option<String>,
+    /// A further name for this and every later certificate, as in `cluster init`
+    #[arg(long = "api-host", value_name = "HOST")]
+    api_hosts: Vec<String>,
 }
 
 #[derive(clap::Args)]
@@ -109,6 +115,9 @@ pub async fn init_cluster(args: InitArgs) -> Result<Output> {
     if !args.public_addresses.is_empty() {
         options.public_addresses = args.public_addresses;
     }
+    if !args.api_hosts.is_empty() {
+        options.api_hosts = args.api_hosts;
+    }
     // A repeated command keeps the credentials that the first run may have shown.
     let existing = ClusterDirectory::open(&args.dir).ok().filter(|existing| {
         let renumber =
@@ -132,6 +141,11 @@ pub async fn init_cluster(args: InitArgs) -> Result<Output> {
     let (nodes, lines): (Vec<_>, Vec<_>) =
         directory.get_nodes().iter().map(|node| describe_node(&directory, node)).collect::<Result<_>>()?;
     Ok(Output::new(&json!({ "nodes": nodes }), lines.join("\n")))
+}
+
+pub fn show_join_secret(NodeArgs { cluster, node }: NodeArgs) -> Result<Output> {
+    let secret = cluster.open_directory()?.encode_join_secret(node)?;
+    Ok(Output::new(&json!({ "node": node, "join_secret": secret }), secret))
 }
 
 pub async fn add_node(args: AddArgs) -> Result<Output> {
@@ -219,8 +233,9 @@ pub async fn replace_node(
     build_node_output(&directory, &node)
 }
 
-pub async fn reissue_node(ReissueArgs { target, host }: ReissueArgs) -> Result<Output> {
+pub async fn reissue_node(ReissueArgs { target, host, api_hosts }: ReissueArgs) -> Result<Output> {
     let mut directory = target.cluster.open_directory()?;
+    directory.add_api_hosts(api_hosts)?;
     let choose_addresses = |current: &NodeAddresses| match &host {
         Some(host) => {
             Ok(NodeAddresses { weight: current.weight, ..parse_node_addresses(current.id, &current.zone, host)? })
@@ -259,7 +274,8 @@ fn describe_node(directory: &ClusterDirectory, node: &NodeAddresses) -> Result<(
     let has_webhooks =
         Config::load(&directory.get_config_path(node.id)).is_ok_and(|config| !config.webhooks.is_empty());
     let text = format!(
-        "node {} ({}): copy {}{} to its host and run `homestate server --config node.toml` there",
+        "node {} ({}): copy {}{} to its host and run `homestate server --config node.toml` there, or use \
+         `cluster show-join-secret`",
         node.id,
         node.device_address,
         path.display(),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use futures::future::join_all;
 use homestate_server::{
     NodeId,
@@ -30,6 +30,11 @@ pub(super) async fn check_shared_location(
     };
     let mut nodes = Vec::from_iter(status.nodes.into_iter().filter(|node| node.up).map(|node| node.id));
     let counts = join_all(nodes.iter().map(|node| count_backups(*node))).await.into_iter().flatten();
+    if client.has_balancer() && counts.clone().next().is_none() {
+        // A load balancer hides that the nodes are unreachable, so the comparison would pass without any of them.
+        let answers = join_all(nodes.iter().map(|node| members.get_node_status(*node))).await;
+        ensure!(answers.iter().any(Result::is_ok), "no node answers at its own address, which this command needs");
+    }
     match (counts.clone().min(), counts.clone().max()) {
         // The second listing rules out a concurrent first backup.
         (Some((0, empty_node)), Some((1.., node)))

@@ -14,9 +14,10 @@ archived, and never uploads its log, so a restore from the archive gains no case
 | Own writes that a restore lost | They keep their versions, and retirements fill the gaps | New versions: a late report would add a conflict |
 | Idempotency keys that a restore lost | A leaf lacks the gate's version, so it writes its own with each commit. It now receives that version back, and saves it again as any own write | The key's hash in the record: a stored format would change for every household |
 | Summaries | The authority copies a leaf's summaries to a trie of that leaf, which reads it in place of the household's | Whole records for ever, the first design. The household's trie: about 30 bytes for every other device's action |
-| A restore without the archive's end | The hold awaits a leaf, which reloads once only leaves are awaited, and then sends the ordinary report request | No wait, the first design: another device could take the leaf's idempotency key. A hold only for actions with keys: the budget and the reads have the same gap |
-| A damaged store that needs a leaf's write | They wait for each other until the operator overrides the hold: 7 of seeds 0 to 1,499 of the kinds below. Each may hold a dependency of the other's writes, so no order is right | The leaf goes first (6cb005a5): it showed and uploaded writes without their dependencies (seed 171). The store reports a loss: the same break. Also waiting for a store whose report is incomplete: 10 of 200 seeds stalled |
-| A lost write that another leaf has overwritten | Leaves report in the order of their ids, and each lists the lost versions that it had seen superseded | Only the new log's `supersedes` (d1f027ca): two leaves reloaded at once (seed 65), and a second overwrite hid the first. Uploading other leaves' writes: the retirements that fill an actor's gaps would drop its writes to other keys |
+| A restore without the archive's end | The hold awaits a leaf, which reloads after the merge of its report, and then sends the ordinary report request | No wait, the first design: another device could take the leaf's idempotency key. A hold only for actions with keys: the budget and the reads have the same gap |
+| Lost writes of two leaves that depend on each other | Each leaf sends its report before it reloads. The authority stages the reports, and appends all in one merge when no awaited store is left. A leaf that is not the last needs a second sync | Reports in the order of the leaves' ids (to 1a6e2cde): a write was visible without its dependency. Withholding downloads between the reports: one lost leaf would stop every sync, and the first leaf itself would show the gap |
+| A damaged store that needs a leaf's write | It waits until that leaf's report is staged, and adds the versions that it had seen to its reupload. The same merge appends the staged writes among them | Waiting for each other until an override (to 1a6e2cde): 7 of seeds 0 to 1,499 of the kinds below. The leaf goes first (6cb005a5): it showed and uploaded writes without their dependencies (seed 171). The store reports a loss: the same break. Also waiting for a store whose report is incomplete: 10 of 200 seeds stalled |
+| A lost write that another leaf has overwritten | Each report lists the versions that its leaf had seen superseded, and the merge retires them. A damaged leaf lists them if its index is intact | Only the new log's `supersedes` (d1f027ca): two leaves reloaded at once (seed 65), and a second overwrite hid the first. Uploading other leaves' writes: the retirements that fill an actor's gaps would drop its writes to other keys |
 | The quota | Each confirmation and pong to a leaf states the usage, and the leaf stores the difference from its own. Up to a sixteenth of the quota it is 0, which needs no exact count | A system item: a write for each change of the usage |
 
 ## What failed
@@ -66,7 +67,7 @@ without leaves was not measured.
 |---|---|---|
 | 81 | A leaf saved again a record that stated a credit, which the restored ledger lacked. An upload that changes a record's credit now rebuilds the ledger | Product |
 | None; the real programs | A leaf saved a record again only if the new log had none, so a later refund was lost. It now merges them | Product |
-| 112 | A damaged store waits for a leaf, which waits for that store's report. Open | Product |
+| 112 | A damaged store waits for a leaf, which waited for that store's report. Staged reports ended that | Product |
 | 1382 | A damaged store's report passed a leaf's write, which the leaf then took for delivered. It now saves a copy | Product |
 | 37 and seven more | No hold can await a device whose enrollment the gap has lost | Simulator |
 | 8, 56, 64 | The gap lost a write of the service that no full replica held | Checker |
@@ -84,10 +85,9 @@ the version of a repair's copy by its original's in the full replicas' final sta
 
 - System items reach a leaf unless they are excluded. None is secret from a device, so a wrong default costs bytes, whereas
   a missing horizon gives wrong answers. Other devices' reported writes and lost reports held values, and are now excluded.
-- Between two leaves' reports, a write of the first may be visible without its dependency in the second:
-  `leaf-write-precedes-its-dependency.py`. Each may depend on the other, so the fix is to stage all leaves' uploads together.
-- A damaged leaf lists no superseded versions, and an intact one none of an actor that its table has dropped. A value that
-  it overwrote twice then returns as a conflict.
+- A leaf whose index is damaged lists no superseded versions, and an intact one none of an actor that its table has dropped. A
+  value that it overwrote twice then returns as a conflict.
+- A leaf's report is not resumable: each session sends it from the start, and the authority stores only what is new.
 - The simulator does not know that a gap loses what only leaves saw of others' writes. So it rejects a token that names such a
   write (seeds 1065 and 1244), and takes a leaf for the holder of a write that damage destroyed in its author's store (seed 990).
 - A leaf whose enrollment a restore has lost keeps the name `unknown`, unless a full replica knew it.

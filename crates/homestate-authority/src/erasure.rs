@@ -14,10 +14,16 @@ use homestate_core::{
     system::{self, SystemKey},
     token::SelectorSet,
     view::ItemView,
+    wire::CloseReason,
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Authority, Round, overlay::Overlay, recovery::discard_uploads, round::Evaluator};
+use super::{
+    Authority, Round,
+    overlay::Overlay,
+    recovery::{discard_leaf_reports, discard_uploads},
+    round::Evaluator,
+};
 
 const JOBS_KEY: &str = SystemKey::ErasureJobs.get_key();
 /// A batch ends only between transactions.
@@ -170,6 +176,10 @@ impl Authority {
         self.is_evaluation_requested = true;
         for session in self.sessions.values_mut() {
             session.copied_versions.clear();
+            // The job discards the parts of the report that are staged.
+            if session.deferred_hello.is_some() {
+                session.close(CloseReason::Unavailable);
+            }
             session.queue_keepalive();
         }
         self.expected_head = Some(evaluator.overlay.get_knowledge()?.cursor);
@@ -260,6 +270,8 @@ impl Evaluator<'_> {
         let overlay = &mut self.overlay;
         let devices = Vec::from_iter(membership::list_devices(overlay)?.iter().map(|record| record.device));
         discard_uploads(overlay, &devices)?;
+        // A restore may have lost a leaf's enrollment.
+        discard_leaf_reports(overlay, |_| true)?;
         self.household.partial_uploads.discard_messages(overlay)?;
         let record = Erasure::new(erasure::read_salt(overlay)?.unwrap_or_default(), prefix);
         overlay.run_transaction(DeviceId::CLOUD, |overlay| system::write_value(overlay, record_key, &record))

@@ -60,7 +60,7 @@ impl Evaluator<'_> {
     fn evaluate_hello(
         &mut self,
         session: &mut Session,
-        mut hello: Hello,
+        hello: Hello,
         manifest: Option<&ManifestContext>,
     ) -> Result<()> {
         let device = session.principal.device;
@@ -78,7 +78,7 @@ impl Evaluator<'_> {
             session.unconfirmed_replies.push(Message::Diverged { generation, head, epochs });
             return Ok(());
         }
-        self.check_leaf_reload(device, &hello)?;
+        let Some(mut hello) = self.admit_leaf_reload(session, hello)? else { return Ok(()) };
         // A repeated reupload would change the log, so the end of the catch-up could never be resumed.
         let manifest_hash = manifest.map(|manifest| manifest.hash).filter(|_| hello.reupload.is_some());
         if manifest_hash.map_or(Ok(false), |hash| is_upload_finished(&mut self.overlay, device, hash))? {

@@ -50,14 +50,23 @@ impl Evaluator<'_> {
         Ok(())
     }
 
-    /// Fails if a leaf would replace its log while a report may still bring back what it shows.
-    pub(super) fn check_leaf_reload(&mut self, device: DeviceId, hello: &Hello) -> Result<()> {
+    /// Returns `None` if `hello` is evaluated again later: a diverged leaf replaces its log only after the merge of its report.
+    /// Fails while another report may still bring back what the leaf shows.
+    pub(super) fn admit_leaf_reload(&mut self, session: &mut Session, hello: Hello) -> Result<Option<Hello>> {
         if hello.leaf.as_ref().is_none_or(|leaf| leaf.mode != LeafMode::Diverged) {
-            return Ok(());
+            return Ok(Some(hello));
         }
-        let blockers = restore::list_leaf_blockers(&mut self.overlay, device)?;
+        if !session.has_leaf_report {
+            session.deferred_hello = Some(Box::new(hello));
+            return Ok(None);
+        }
+        if self.start_leaf_merge()? {
+            session.inbox.push_front(Message::Hello(hello));
+            return Ok(None);
+        }
+        let blockers = restore::list_leaf_blockers(&mut self.overlay)?;
         if blockers.is_empty() {
-            return Ok(());
+            return Ok(Some(hello));
         }
         Err(Error::PermissionDenied(format!(
             "after a cloud restore, a leaf whose log it has lost cannot sync until these devices have: {}",

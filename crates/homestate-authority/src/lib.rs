@@ -307,6 +307,7 @@ impl Authority {
         sessions.iter_mut().try_for_each(|session| evaluator.close_removed_session(session))?;
         // A removal or an override in this round deactivates stores.
         evaluator.update_activations(&mut sessions, self.store_idle_timeout_ms)?;
+        evaluator.check_staged_reports()?;
 
         let Evaluator { mut overlay, household, mut quota_enforcer, upload_bytes, decision_write_count, .. } =
             evaluator;

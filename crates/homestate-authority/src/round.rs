@@ -105,7 +105,9 @@ impl<'a> Evaluator<'a> {
         Ok(session.inbox.pop_front_if(|message| match message {
             _ if !self.overlay.has_capacity() => false,
             _ if message.get_request().is_some() => read_bytes < MAX_SESSION_READ_BYTES,
-            Message::Writes(_) | Message::Packed(_) => self.upload_bytes < MAX_ROUND_UPLOAD_BYTES,
+            Message::Writes(_) | Message::Packed(_) | Message::LeafReport(_) => {
+                self.upload_bytes < MAX_ROUND_UPLOAD_BYTES
+            }
             _ => true,
         }))
     }
@@ -128,6 +130,9 @@ impl<'a> Evaluator<'a> {
         match (session.phase, unpack_message(message)?) {
             (Phase::AwaitingHello, message @ (Message::Hello(_) | Message::Manifest(_))) => {
                 self.evaluate_opening(session, message)?
+            }
+            (Phase::AwaitingHello, Message::LeafReport(part)) if session.deferred_hello.is_some() => {
+                self.stage_leaf_report(session, *part)?
             }
             (Phase::AwaitingHello, _) if session.principal.has_store() => {}
             (Phase::Reporting, Message::Writes(writes)) => self.store_reported_writes(session, writes)?,

@@ -11,7 +11,7 @@ use homestate_core::{
     restore::{ArchiveProgress, RestoreId},
     sync::{get_seen, manifest::ManifestReceiver},
     view::ItemView,
-    wire::{CloseReason, FragmentKind, Message},
+    wire::{CloseReason, FragmentKind, Hello, Message},
 };
 
 use super::{
@@ -50,6 +50,10 @@ pub(super) struct Session {
     pub outbox: VecDeque<Message>,
     /// Present from a reference to a manifest until its `Hello` is rebuilt.
     pub manifest_receiver: Option<Box<ManifestReceiver>>,
+    /// The `Hello` of a diverged leaf, until the last part of its report.
+    pub deferred_hello: Option<Box<Hello>>,
+    /// That report is staged.
+    pub has_leaf_report: bool,
     pub download: Option<Download>,
     /// The cursor and the last restore of the last `Hello`, unless its store is rewound.
     pub opening: Option<(Cursor, RestoreId)>,
@@ -110,6 +114,8 @@ impl Session {
             unconfirmed_replies: Vec::new(),
             outbox: VecDeque::new(),
             manifest_receiver: None,
+            deferred_hello: None,
+            has_leaf_report: false,
             download: None,
             opening: None,
             awaited_request_count: 0,
@@ -158,7 +164,7 @@ impl Session {
     }
 
     pub fn close(&mut self, reason: CloseReason) {
-        (self.phase, self.download) = (Phase::Closed, None);
+        (self.phase, self.download, self.deferred_hello) = (Phase::Closed, None, None);
         self.inbox.clear();
         self.push_last_reply(Message::Close(reason));
     }
@@ -187,7 +193,8 @@ impl Session {
 
     /// Keeps a waiting device from timing out. A rewound one would start its reupload again.
     pub fn queue_keepalive(&mut self) {
-        if self.download.is_some() && self.outbox.is_empty() {
+        let is_reporting_leaf = self.deferred_hello.is_some() || (self.has_leaf_report && self.phase != Phase::Closed);
+        if (self.download.is_some() || is_reporting_leaf) && self.outbox.is_empty() {
             self.unconfirmed_replies.push(Message::build_keepalive());
         }
     }

@@ -94,7 +94,7 @@ pub enum LeafMode {
     Following,
     /// The subscription has grown. A staged catch-up from position 0 replaces the log, and ends at or past the cursor.
     Reloading,
-    /// As `Reloading`, but the cloud has lost the cursor. The leaf uploads nothing until the catch-up has ended.
+    /// As `Reloading`, but the cloud has lost the cursor. Until the catch-up has ended, the leaf uploads only its report.
     Diverged,
 }
 

@@ -16,7 +16,7 @@ use crate::{
     knowledge::{EpochHistory, VersionVector},
     leaf::{LeafMode, LeafRequest},
     record::Record,
-    restore::RESTORE_KEY,
+    restore::{LeafReportPart, RESTORE_KEY},
     retention::list_retained_writes,
     token::{SelectorSet, is_under_prefix},
     view::ItemView,
@@ -265,6 +265,11 @@ pub trait Replica: LogSource {
     /// mode but [`LeafMode::Following`], what is staged starts at position 0, and its end replaces the log.
     fn get_leaf_request(&mut self) -> Result<Option<LeafRequest>> {
         Ok(None)
+    }
+
+    /// Returns the report of a leaf in [`LeafMode::Diverged`], with batches of about `max_batch_raw_bytes`.
+    fn build_leaf_report(&mut self, _max_batch_raw_bytes: usize) -> Result<Vec<LeafReportPart>> {
+        Ok(Vec::new())
     }
 
     /// Returns the cursor that the next download continues.

@@ -37,7 +37,7 @@ use crate::{
     log::ActorEntry,
     record::{Assignment, Record},
     request::{Request, Response},
-    restore::{Generation, RestoreId},
+    restore::{Generation, LeafReportPart, RestoreId},
 };
 
 /// The only version that this release speaks. Any change to a message changes it.
@@ -135,6 +135,8 @@ pub enum Message {
     },
     /// Precedes [`CloseReason::DeviceRemoved`] if every restore brings back the removal and the store's whole log.
     EraseStore,
+    /// From a leaf whose log the cloud has lost, right behind its `Hello`.
+    LeafReport(Box<LeafReportPart>),
 }
 
 /// Writes without a position that become visible with the end of a staged catch-up.
@@ -183,6 +185,10 @@ impl Message {
             Self::Log(chunk) => chunk.get_encoded_bytes(),
             Self::Fragment(fragment) => fragment.bytes.len(),
             Self::Packed(packed) => packed.get_bulk_bytes(),
+            Self::LeafReport(part) => match &**part {
+                LeafReportPart::Writes(batch) => batch.get_encoded_bytes(),
+                LeafReportPart::End(_) => 0,
+            },
             Self::Writes(Writes { batch, .. })
             | Self::RequiredPart(RequiredPart { batch: Some(batch), .. })
             | Self::CatchUpEnd(CatchUpEnd { writes: Some(batch), .. }) => batch.get_encoded_bytes(),

@@ -9,7 +9,6 @@ use homestate_core::{
     view::ItemView,
 };
 
-use super::HouseholdMode;
 use crate::round::Evaluator;
 
 /// What an action's record says that the authority has already applied to the ledger.
@@ -24,7 +23,7 @@ impl Evaluator<'_> {
     pub(crate) fn list_ledger_effects(&mut self, batch: &Batch) -> Result<Vec<(ActionId, LedgerEffect)>> {
         let mut effects = Vec::new();
         // The end of a hold charges every commit.
-        if self.household.recovery.was_restored() && self.household.recovery.get_mode() == HouseholdMode::Serving {
+        if self.household.recovery.was_restored() && !self.household.recovery.state.is_held() {
             for id in batch.iter_entries().filter_map(|entry| ActionId::parse_key(entry.header.key)) {
                 let effect = get_ledger_effect(&mut self.overlay, &id)?;
                 effects.push((id, effect));

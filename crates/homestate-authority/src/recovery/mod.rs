@@ -4,11 +4,13 @@
 //! |---|---|---|
 //! | `Serving` | A restore, or a store's cursor that reveals a rollback ([`generation`]) | `AwaitingReports` |
 //! | Either | A store's upload is complete ([`reporting`]) | `Merging` |
+//! | Either | The staged writes of leaves are due ([`leaf_reports`]) | `Merging` |
 //! | `Merging` | The last round of the [merge](reupload) | The previous mode |
 //! | `AwaitingReports` | The last awaited store reports or is removed, or the operator overrides the hold | `Serving` |
 
 mod generation;
 mod late_commits;
+mod leaf_reports;
 mod reporting;
 mod reupload;
 
@@ -21,8 +23,11 @@ use homestate_core::{
 };
 
 pub use self::generation::begin_generation;
-use self::reupload::ReportMerge;
-pub(crate) use self::reupload::upload::{Upload, discard_uploads, is_upload_finished};
+use self::reupload::{LeafMerge, ReportMerge};
+pub(crate) use self::{
+    leaf_reports::discard_leaf_reports,
+    reupload::upload::{Upload, discard_uploads, is_upload_finished},
+};
 use crate::{Authority, Round, markers::CopiedVersions, overlay::Overlay, round::Evaluator};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,7 +35,7 @@ pub(crate) enum HouseholdMode {
     Serving,
     /// The restore hold. The gate decides nothing, no write is confirmed, and no tombstone is purged.
     AwaitingReports,
-    /// The rounds apply one store's report. They evaluate no message, and no session gets the log.
+    /// The rounds apply one store's report, or those of the leaves. They evaluate no message, and no session gets the log.
     Merging,
 }
 
@@ -49,7 +54,9 @@ pub(crate) struct Recovery {
 struct MergeProgress {
     /// For the next batch.
     copied_versions: CopiedVersions,
-    /// Present once every batch is appended.
+    /// It runs once every batch is appended.
+    leaf_merge: Option<Box<LeafMerge>>,
+    /// Present after that.
     report_merge: Option<Box<ReportMerge>>,
 }
 

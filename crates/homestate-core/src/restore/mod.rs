@@ -12,6 +12,7 @@ mod archive;
 mod copied;
 mod incomplete;
 mod last_change;
+mod leaf_reports;
 mod repaired;
 mod reuploads;
 mod rule_history;
@@ -29,6 +30,7 @@ pub use self::{
     copied::{find_copies, find_late_copies, record_copy},
     incomplete::{list_incomplete_reports, record_incomplete_report},
     last_change::LastChange,
+    leaf_reports::{LeafReportBuilder, LeafReportPart, StagedWritesRequest, SupersededWrites, list_leaf_blockers},
     repaired::FormerKnowledge,
     reuploads::Reuploads,
     rule_history::{RuleMarkers, RuleOrigins},
@@ -101,18 +103,6 @@ pub fn get_hold_cause(view: &mut dyn ItemView) -> Result<Option<Cause>> {
         let devices: Vec<String> = devices.iter().map(DeviceId::to_string).collect();
         Cause::new(Reason::CloudRestored, format!("waiting for these devices to synchronize: {}", devices.join(", ")))
     }))
-}
-
-/// Returns the devices that must report before `leaf` replaces a log that the cloud has lost.
-///
-/// Its writes may depend on those of any full replica. Leaves report in the order of their ids, so that each compares its
-/// lost writes with what the earlier ones have uploaded.
-pub fn list_leaf_blockers(view: &mut dyn ItemView, leaf: DeviceId) -> Result<Vec<DeviceId>> {
-    // These have uploaded all that they still have.
-    let (state, incomplete) = (get_state(view)?, list_incomplete_reports(view)?);
-    let mut devices = state.list_awaited_devices();
-    devices.retain(|&device| !incomplete.contains(&device) && (device < leaf || !state.awaits_leaf(device)));
-    Ok(devices)
 }
 
 /// Returns the position after which no write is confirmed, if the household is held. An older cluster may still commit

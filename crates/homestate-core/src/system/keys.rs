@@ -203,8 +203,8 @@ declare_system_keys! {
     IncompleteReport = "incomplete", Both, Household, ByValue;
     /// What a repaired store had seen before its rebuild.
     FormerKnowledge = "former-knowledge", Both, Household, ByValue;
-    /// The lost writes that a leaf had seen superseded.
-    SupersededWrites = "superseded", Both, Household, First;
+    /// A damaged store's request for the staged writes of leaves.
+    StagedWritesRequest = "staged-request", Both, Household, First;
     /// The writes that a rewound store had downloaded.
     PositionedWrites = "positioned", Both, Household, ByValue;
     /// The positions that a lost log gave to writes.
@@ -233,6 +233,10 @@ declare_system_keys! {
     FinalRemoval = "final-removal", Authority, Authority, First;
     /// The devices that are leaves.
     Leaves = "leaves", Authority, Authority, First;
+    /// What a leaf has reported after a restore.
+    LeafReport = "leaf-report", Authority, Authority, First;
+    /// The batches of such a report, until its merge.
+    StagedWrites = "staged", Authority, Authority, First;
     /// The progress of a running reupload.
     Reupload = "recovery", Authority, Authority, First;
     /// The stored batches of a rewound device.

@@ -27,7 +27,7 @@ use super::{
     history,
     index::{self, IndexRow, KeyRange, Location, Placement, RowFilter, RowWriter},
     kept_writes::keep_late_writes,
-    leaf::{LeafState, relay, reload},
+    leaf::{LeafState, relay, reload, resave},
     pending::{self, Deletion},
     records::{self, RecordBuilder},
     required_parts::{delete_required_parts, read_part_writes, store_required_part},
@@ -330,6 +330,10 @@ impl Replica for StoreTransaction<'_> {
 
     fn get_leaf_request(&mut self) -> core::Result<Option<LeafRequest>> {
         Ok(LeafState::load(self)?.map(|state| state.build_request(self)))
+    }
+
+    fn build_leaf_report(&mut self, max_batch_raw_bytes: usize) -> core::Result<Vec<core::restore::LeafReportPart>> {
+        Ok(resave::build_report(self, max_batch_raw_bytes)?)
     }
 
     fn count_relayable_writes(&mut self, batch: &Batch) -> core::Result<usize> {

@@ -9,11 +9,14 @@
 //!    rounds of bounded size. These need no device, and a new leader continues them. Until the last
 //!    has committed, the authority evaluates no message and sends no part of the log, and
 //!    [`system::is_reupload_running`] tells other readers to wait.
+//!
+//! The [`leaf_merge`] runs in the same way, after a store's batches or on its own.
 
 mod accepted;
 mod duplicates;
 mod later_rules;
 mod later_settings;
+mod leaf_merge;
 mod lost_markers;
 mod obsolete_siblings;
 mod recheck;
@@ -32,8 +35,8 @@ use homestate_core::{
 };
 use serde::{Deserialize, Serialize};
 
-pub(super) use self::report_merge::ReportMerge;
 use self::{accepted::AcceptedWrites, upload::Upload};
+pub(super) use self::{leaf_merge::LeafMerge, report_merge::ReportMerge};
 use crate::{ingest, overlay::Overlay, round::Evaluator};
 
 /// A round appends no further batch once it holds this much.
@@ -42,6 +45,7 @@ const MAX_ROUND_BYTES: usize = 1 << 20;
 /// The durable state of the second phase.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Reupload {
+    /// The cloud's if only the leaf merge runs.
     principal: Principal,
     /// The end of the log that the device shares with this one.
     fork: Position,
@@ -86,6 +90,31 @@ impl Evaluator<'_> {
         let restore_id = upload.restore_id;
         let (fork, batch_count) = upload.finish(&mut self.overlay)?;
         obsolete_siblings::record_positioned_writes(&mut self.overlay, principal.device, restore_id, fork)?;
+        self.start_merge(principal, fork, batch_count)
+    }
+
+    /// Call it at the end of a round, which may have removed the last obstacle to the leaf merge.
+    pub(crate) fn check_staged_reports(&mut self) -> Result<()> {
+        let recovery = &self.household.recovery;
+        if recovery.state.has_missing_report()
+            && recovery.merge.is_none()
+            && self.household.has_leaf()
+            && self.overlay.has_system_writes()
+        {
+            self.start_leaf_merge()?;
+        }
+        Ok(())
+    }
+
+    /// Starts the leaf merge if it is due, and returns whether so.
+    pub(crate) fn start_leaf_merge(&mut self) -> Result<bool> {
+        if LeafMerge::plan(&mut self.overlay)?.is_none() {
+            return Ok(false);
+        }
+        self.start_merge(&Principal::for_cloud(Role::Owner), self.overlay.get_head_position(), 0).map(|()| true)
+    }
+
+    fn start_merge(&mut self, principal: &Principal, fork: Position, batch_count: u64) -> Result<()> {
         let reupload = Reupload {
             principal: principal.clone(),
             fork,
@@ -104,7 +133,18 @@ impl Evaluator<'_> {
         if reupload.appended_batch_count < reupload.batch_count {
             return self.append_uploaded_batches(reupload);
         }
-        let report_merge = self.household.recovery.get_merge().report_merge.take();
+        let progress = self.household.recovery.get_merge();
+        let (mut leaf_merge, report_merge) = (progress.leaf_merge.take(), progress.report_merge.take());
+        if leaf_merge.is_none() && report_merge.is_none() {
+            leaf_merge = LeafMerge::plan(&mut self.overlay)?.map(Box::new);
+        }
+        if let Some(leaf_merge) = leaf_merge {
+            self.household.recovery.get_merge().leaf_merge = self.continue_leaf_merge(leaf_merge)?;
+            return Ok(());
+        }
+        if reupload.principal.device == DeviceId::CLOUD {
+            return self.finish_merge();
+        }
         if report_merge.is_none()
             && let Some(copies) = skipped::copy_passed_writes(&mut self.overlay, &reupload)?
         {
@@ -138,12 +178,10 @@ impl Evaluator<'_> {
                 let horizon = if lost_horizon > reupload.fork { head } else { lost_horizon };
                 system::write_value(overlay, PURGE_HORIZON_KEY, &horizon.max(reupload.initial_purge_horizon))?;
             }
-            system::write_value(overlay, REPAIR_HORIZON_KEY, &(head + 1))
+            Ok(())
         })?;
         upload::discard_upload(&mut self.overlay, reupload.principal.device)?;
-        self.overlay.replace_authority_only_item(REUPLOAD_KEY, None)?;
-        self.household.reload(&mut self.overlay)?;
-        self.household.erasure.finish_report(&mut self.overlay)?;
+        self.finish_merge()?;
         upload::discard_uploads(&mut self.overlay, &self.household.marker_rules.removed_devices)?;
         // A device whose removal was lost may have submitted actions since the restore.
         for device in removed_devices {
@@ -153,6 +191,15 @@ impl Evaluator<'_> {
         self.contest_actions(current.watches.contested)?;
         self.household.deadline_ms = contract::get_next_deadline_ms(&mut self.overlay)?;
         Ok(())
+    }
+
+    fn finish_merge(&mut self) -> Result<()> {
+        let horizon = self.overlay.get_head_position() + 1;
+        self.overlay
+            .run_transaction(DeviceId::CLOUD, |overlay| system::write_value(overlay, REPAIR_HORIZON_KEY, &horizon))?;
+        self.overlay.replace_authority_only_item(REUPLOAD_KEY, None)?;
+        self.household.reload(&mut self.overlay)?;
+        self.household.erasure.finish_report(&mut self.overlay)
     }
 
     fn load_accepted_writes(&mut self, reupload: &Reupload) -> Result<AcceptedWrites> {

@@ -228,5 +228,6 @@ pub(super) fn discard_upload(overlay: &mut Overlay<'_>, device: DeviceId) -> Res
 }
 
 pub fn discard_uploads(overlay: &mut Overlay<'_>, devices: &[DeviceId]) -> Result<()> {
-    devices.iter().try_for_each(|device| discard_upload(overlay, *device))
+    devices.iter().try_for_each(|device| discard_upload(overlay, *device))?;
+    crate::recovery::discard_leaf_reports(overlay, |device| devices.contains(&device))
 }

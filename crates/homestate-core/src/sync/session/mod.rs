@@ -416,7 +416,12 @@ impl Session {
             reupload: replica.get_reupload_actors()?,
             restore_id: restore::get_restore_id(replica)?,
             ..Hello::default()
-        })
+        })?;
+        if is_diverged {
+            let parts = replica.build_leaf_report(self.channel.config.max_batch_raw_bytes)?;
+            self.channel.control_messages.extend(parts.into_iter().map(|part| Message::LeafReport(Box::new(part))));
+        }
+        Ok(())
     }
 
     /// `replica_fields` has the fields that describe the replica.

@@ -22,7 +22,7 @@ use homestate_core::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{completion::update_document, lost_log::read_sequences};
+use super::{completion::update_document, lost_log::read_sequences, staged_writes::list_delivered_leaves};
 use crate::{Result, StoreTransaction, action::guard::related::is_first_holder};
 
 pub(super) const DOCUMENT_NAME: &str = "repair/arrivals";
@@ -219,8 +219,9 @@ fn has_followed_request(transaction: &mut StoreTransaction<'_>, arrivals: &Arriv
     Ok(sync_time::find_sync_request(transaction, (device, None), version)?.is_none())
 }
 
-/// Returns the devices from which no lost write can be expected: this one, the cloud, the removed ones, and those
-/// that have uploaded a write which the damaged store had not seen. That write followed all that the store had from
+/// Returns the devices from which no lost write can be expected: this one, the cloud, the removed ones, the leaves whose
+/// staged writes it has received, and those that have uploaded a write which the damaged store had not seen.
+/// That write followed all that the store had from
 /// its device. It may precede what its device had from the store, so a peer must also have followed the request.
 pub(super) fn list_drained_devices(
     transaction: &mut StoreTransaction<'_>,
@@ -229,6 +230,7 @@ pub(super) fn list_drained_devices(
     let mut devices = BTreeSet::from([transaction.store.get_principal().device, DeviceId::CLOUD]);
     let records = membership::list_devices_and_sign_ins(transaction)?.into_iter();
     devices.extend(records.filter(|record| record.is_removed() || record.is_sign_in()).map(|record| record.device));
+    devices.append(&mut list_delivered_leaves(transaction, arrivals)?);
     for &author in &arrivals.unchecked_authors {
         // A corrupt id never syncs, and cannot be removed.
         if membership::get_device(transaction, author)?.is_none() {

@@ -6,8 +6,9 @@ use homestate_core::{
     DeviceId, Position,
     damage::Losses,
     erasure::Erasures,
+    log::Replica,
     membership::sync_time,
-    restore::{get_copy_version, get_restore_id, list_leaf_blockers},
+    restore::{get_copy_version, get_restore_id},
     view::ItemView,
 };
 use rusqlite::Connection;
@@ -18,24 +19,19 @@ use super::{
     former_log::{self, FormerLog},
     lost_log::{
         add_lost_copies, build_former_rewind, discard_download, find_fork, list_possible_holders, read_lost_log,
-        read_sequences, start_reupload, visit_positioned_writes,
+        read_sequences, start_reupload,
     },
     replay::{Replay, plan_replay, replay_independent_writes, replay_writes},
     reported_rules::list_carried_puts,
     salvage::{self, Salvage},
     skipped_writes::list_salvaged_skipped_writes,
     split_transactions::PendingEvidence,
+    staged_writes::{plan_request, save_request},
 };
 use crate::{
     Error, Result, StoreTransaction,
     action::report::read_guarded_holder_id,
-    store::{
-        documents,
-        leaf::resave::{FormerWrite, save_missing_writes},
-        pending,
-        revocations::read_revocations,
-        rewind::save_rewind,
-    },
+    store::{documents, pending, revocations::read_revocations, rewind::save_rewind},
 };
 
 pub(super) const LOSSES_DOCUMENT: &str = "repair/losses";
@@ -111,26 +107,27 @@ pub(super) fn advance_repair(transaction: &mut StoreTransaction<'_>, is_cloud_se
     }
     arrivals.shared_position = fork.or(salvage.head).unwrap_or(0);
     if let Some(fork) = fork.filter(|_| transaction.store.is_leaf) {
-        let (device, mut writes) = (transaction.store.get_principal().device, Vec::new());
-        // A leaf never uploads its log. A report may still bring back what its writes depend on.
-        if !list_leaf_blockers(transaction, device)?.is_empty() {
-            return Ok(RepairProgress::Waiting);
+        // A leaf never uploads its log. Its next session sends its report, and is synchronized after the merge of that.
+        let restore_id = get_restore_id(transaction)?;
+        if transaction.read_document(former_log::REUPLOAD_DOCUMENT)? != Some(restore_id) {
+            transaction.write_document(former_log::REUPLOAD_DOCUMENT, &restore_id)?;
+            transaction.rewind(fork)?;
+            return Ok(RepairProgress::Reuploading);
         }
-        visit_positioned_writes(transaction.connection, &log, |_, header, value| {
-            writes.extend((header.device == device).then(|| FormerWrite::new(header, value)));
-            Ok(())
-        })?;
-        save_missing_writes(transaction, writes, fork)?;
         salvage.is_incomplete |= Some(fork) < salvage.head;
     } else if let Some(fork) = fork {
         let mut lost = read_lost_log(transaction, &log, &salvage, &arrivals, &skipped, fork)?;
         let awaited =
             &list_possible_holders(transaction, &log, &lost)? - &list_drained_devices(transaction, &arrivals)?;
-        if !awaited.is_empty() && (lost.needs_reupload() || !plan_replay(transaction, &salvage, &arrivals)?.is_empty())
+        // The leaves' writes may depend on this store's too, so both take effect in one merge.
+        let staged_request = plan_request(transaction, &awaited, &arrivals)?.filter(|_| lost.needs_reupload());
+        if !awaited.is_empty()
+            && staged_request.is_none()
+            && (lost.needs_reupload() || !plan_replay(transaction, &salvage, &arrivals)?.is_empty())
         {
             return await_devices(transaction, &awaited, arrivals);
         }
-        if lost.needs_reupload() && lost.has_only_copies() {
+        if lost.needs_reupload() && lost.has_only_copies() && staged_request.is_none() {
             add_lost_copies(transaction, &log, &mut lost)?;
         }
         let (is_forked, has_lost_reads) = (log.is_forked(&salvage, fork), lost.has_lost_reads);
@@ -144,6 +141,7 @@ pub(super) fn advance_repair(transaction: &mut StoreTransaction<'_>, is_cloud_se
             transaction.write_document(former_log::REUPLOAD_DOCUMENT, &restore_id)?;
             let has_purged_since_fork = transaction.state.purge_horizon > fork;
             start_reupload(transaction, &log, &salvage, &lost, fork)?;
+            staged_request.map_or(Ok(()), |request| save_request(transaction, &request))?;
             // An unsent write may supersede a destroyed one that nothing lists, so no replica may see the reupload alone.
             if log.may_lack_rewound_writes() || has_lost_reads {
                 let mut replay = plan_replay(transaction, &salvage, &arrivals)?;
@@ -238,6 +236,7 @@ fn await_devices(
     // Two damaged stores may wait for each other.
     answer_sync_requests(transaction, read_guarded_holder_id(transaction)?)?;
     request_syncs(transaction, devices, &mut arrivals)?;
+    plan_request(transaction, devices, &arrivals)?.map_or(Ok(()), |request| save_request(transaction, &request))?;
     update_document(transaction, arrivals::DOCUMENT_NAME, &arrivals)?;
     update_document(transaction, AWAITED_DOCUMENT, devices).map(|()| RepairProgress::Waiting)
 }

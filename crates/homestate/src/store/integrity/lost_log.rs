@@ -442,7 +442,7 @@ pub(super) fn read_lost_log(
     lost.set_sequences(&liveness, &sequences, &read_sequences(transaction, sequences.iter())?);
     lost.sequences.extend(lost.copied_writes.iter().copied().map(get_copy_version));
     let (mut unsent_keys, mut overwritten_versions) = (BTreeSet::new(), Vec::new());
-    visit_independent_writes(transaction, salvage, arrivals, &lost.sequences, |header| {
+    visit_independent_writes(transaction, salvage, arrivals, &lost.sequences, |header, _| {
         lost.has_lost_reads |= header.read_position > fork && !is_system_key(header.key);
         overwritten_versions.extend(header.supersedes);
         unsent_keys.insert(header.key.to_owned());
@@ -504,9 +504,10 @@ pub(super) fn list_possible_holders(
         }
         awaited => awaited.unwrap_or_default(),
     };
-    // A leaf uploads only its own lost writes, and should follow this store's report unless it is an author.
-    let state = restore::get_state(transaction)?;
-    let unreported = unreported.into_iter().filter(|device| !state.awaits_leaf(*device));
+    // A leaf reports only its own lost writes.
+    let (state, are_authors_known) =
+        (restore::get_state(transaction)?, !lost.has_unknown_damage && !lost.has_unlisted_writes);
+    let unreported = unreported.into_iter().filter(|device| !(are_authors_known && state.awaits_leaf(*device)));
     let authors = lost.damaged_writes.keys().filter_map(|version| log.devices.get(&version.actor).copied());
     Ok(authors.chain(unreported).collect())
 }

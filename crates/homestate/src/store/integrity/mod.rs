@@ -33,6 +33,7 @@ pub(crate) mod salvaged_items;
 pub(crate) mod skipped_writes;
 pub(super) mod spare;
 mod split_transactions;
+pub(super) mod staged_writes;
 pub(super) mod vfs;
 mod wal;
 mod wal_frames;

@@ -155,13 +155,13 @@ pub(super) fn visit_independent_writes(
     salvage: &Salvage,
     arrivals: &Arrivals,
     added: &VersionVector,
-    mut visit: impl FnMut(WriteHeader<'_>),
+    mut visit: impl FnMut(WriteHeader<'_>, &[u8]),
 ) -> Result<()> {
     let replay = plan_replay_after(transaction, salvage, arrivals, added)?;
     scan_transactions(transaction.connection, |rows, _| {
         for row in rows.iter().filter(|_| replay.dispositions.get(&rows[0].id) == Some(&Disposition::Independent)) {
             if !added.contains(row.version) && !has_write(transaction, row.version)? {
-                visit(row.decode_header()?);
+                visit(row.decode_header()?, &row.value);
             }
         }
         Ok(())

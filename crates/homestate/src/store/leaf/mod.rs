@@ -261,11 +261,12 @@ impl Store {
         })
     }
 
-    /// Returns the request of a leaf that is about to be rebuilt. If its subscription is unreadable, no revision matches,
-    /// so that the session ends after the rebuild.
+    /// Returns the request of a leaf that is about to be rebuilt. If its subscription is unreadable or its report is due, no
+    /// revision matches, so that the session ends after the rebuild.
     pub(crate) fn build_rebuild_request(&self) -> Option<LeafRequest> {
         let request = self.read(|transaction| Ok(transaction.get_leaf_request()?));
         let fallback = || self.is_leaf.then(|| LeafRequest { revision: u64::MAX, ..LeafRequest::default() });
-        Some(LeafRequest { needs_all_actors: true, ..request.unwrap_or_else(|_| fallback())? })
+        let request = request.ok().flatten().filter(|request| request.mode != LeafMode::Diverged);
+        Some(LeafRequest { needs_all_actors: true, ..request.or_else(fallback)? })
     }
 }

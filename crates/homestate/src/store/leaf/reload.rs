@@ -21,6 +21,7 @@ use crate::{
     store::{
         catch_up_start::record_catch_up_start,
         history,
+        integrity::staged_writes::save_former_prefixes,
         replica::{reveal_catch_up, rewrite_index},
     },
 };
@@ -81,6 +82,9 @@ pub fn finish_reload(
     let former_writes = state.fork.take().map(|fork| FormerWrites::take(transaction, &state, fork)).transpose()?;
     record_catch_up_start(transaction, &end.actors)?;
     clear_log(transaction)?;
+    if transaction.state.is_repairing {
+        save_former_prefixes(transaction, &state.active)?;
+    }
     state.active = state.requested.clone();
     state.save(transaction)?;
     for index in 0..progress.chunk_count {

@@ -1,29 +1,22 @@
-//! Saves again a leaf's writes that a cloud has lost, after a restore that lacks a part of the archived log.
+//! Returns a leaf's writes to a cloud that has lost them, after a restore that lacks a part of the archived log.
 //!
-//! A leaf cannot upload its log, so they become ordinary pending writes. They keep their versions, so a full replica's late report
-//! of them is a duplicate. A retirement of nothing stands for each write of the same actor that the leaf has dropped.
-//!
-//! The writes that link two leaves' versions of an item may be lost. So a leaf supersedes the versions of the new log that it
-//! had seen superseded, and lists the others for the leaves that report after it, as [`SupersededWrites`].
+//! The leaf first sends them as its [report](LeafReportPart). After the reload it makes those pending that the new log
+//! still lacks. They keep their versions, so a full replica's late report of them is a duplicate. A retirement of nothing
+//! stands for each write of the same actor that the leaf has dropped.
 
-use std::{collections::BTreeMap, ops::ControlFlow};
+use std::ops::ControlFlow;
 
-use bytes::Bytes;
 use homestate_core::{
-    ActorId, Position, Version,
+    Position, Version,
     batch::{Operation, WriteHeader},
     contract::{self, ACTION_PREFIX, ActionId, ActionRecord},
-    encoding::{decode_positions, encode_positions},
     knowledge::VersionVector,
-    leaf::PrefixSet,
     log::LogSource,
-    restore::{RestoreId, SkippedWrites, get_restore_id},
-    system::{self, SystemKey, SystemValue},
+    restore::{LeafReportBuilder, LeafReportPart, SupersededWrites},
+    system,
     view::ItemView,
 };
-use roaring::RoaringTreemap;
 use rustc_hash::FxHashSet;
-use serde::{Deserialize, Serialize};
 
 use super::LeafState;
 use crate::{
@@ -31,16 +24,15 @@ use crate::{
     store::{
         Rewind,
         index::{self, KeyRange, RowFilter},
-        integrity::skipped_writes::add_copies,
-        pending::{self, PendingRow},
-        records,
+        integrity::staged_writes::report_salvaged_writes,
+        pending, records,
         replica::rewrite_index,
         rewind::save_rewind,
     },
 };
 
 /// A write that the leaf held before it replaced its log.
-pub struct FormerWrite {
+struct FormerWrite {
     key: String,
     /// Its `key` is empty.
     header: WriteHeader<'static>,
@@ -48,81 +40,25 @@ pub struct FormerWrite {
 }
 
 impl FormerWrite {
-    pub fn new(header: &WriteHeader<'_>, value: &[u8]) -> Self {
+    fn new(header: &WriteHeader<'_>, value: &[u8]) -> Self {
         let (key, value) = (header.key.to_owned(), value.to_vec());
         Self { key, header: WriteHeader { key: "", supersedes: header.supersedes.clone(), ..*header }, value }
     }
 }
 
-/// The writes that one leaf had seen and no longer showed, and that the restored log lacked at its report.
-#[derive(Serialize, Deserialize)]
-struct SupersededWrites {
-    /// The leaf showed no write to another key, so `sequences` says nothing about those.
-    prefixes: PrefixSet,
-    /// From [`encode_positions`].
-    sequences: BTreeMap<ActorId, Bytes>,
-}
-
-impl SystemValue for SupersededWrites {}
-
-impl SupersededWrites {
-    const KEY_PREFIX: &str = SystemKey::SupersededWrites.get_prefix();
-
-    /// Returns those of `writes` that a list of the log or an overwrite after `fork` shows as superseded.
-    fn find_versions(
-        transaction: &mut StoreTransaction<'_>,
-        writes: &[FormerWrite],
-        fork: Position,
-    ) -> Result<FxHashSet<Version>> {
-        // A damaged leaf saves no list.
-        let (mut versions, mut after) = (FxHashSet::default(), fork);
-        while let Some(stored) = records::read_next_record(transaction.connection, after)? {
-            after = stored.record.positions.get_last();
-            versions.extend(stored.record.iter_entries().flat_map(|(_, entry)| entry.header.supersedes));
-        }
-        let items = transaction.list_items(Self::KEY_PREFIX, None, usize::MAX)?;
-        for value in items.iter().flat_map(|item| item.iter_values()) {
-            let Self { prefixes, sequences } = system::decode_value(value)?;
-            let decode_entry = |(actor, bytes): (ActorId, Bytes)| Ok((actor, decode_positions(&bytes)?));
-            let sequences = sequences.into_iter().map(decode_entry).collect::<Result<BTreeMap<_, _>>>()?;
-            for FormerWrite { key, header: WriteHeader { version, .. }, .. } in writes {
-                let is_listed = sequences.get(&version.actor).is_some_and(|listed| listed.contains(version.sequence));
-                // If its successor is lost, as the cloud service's is, the write is the last value that any store has.
-                if is_listed
-                    && !system::is_system_key(key)
-                    && prefixes.covers(key)
-                    && transaction.get_item(key)?.versions.iter().any(|live| live.position > Some(fork))
-                {
-                    versions.insert(*version);
-                }
-            }
-        }
-        Ok(versions)
+/// Returns the report of a leaf, or nothing unless the cloud has lost its cursor.
+pub fn build_report(transaction: &mut StoreTransaction<'_>, max_batch_raw_bytes: usize) -> Result<Vec<LeafReportPart>> {
+    let Some(state @ LeafState { fork: Some(fork), .. }) = LeafState::load(transaction)? else { return Ok(Vec::new()) };
+    let mut report = LeafReportBuilder::new(fork, max_batch_raw_bytes);
+    if transaction.state.is_repairing {
+        let superseded = report_salvaged_writes(transaction, &mut report, fork, &state.active)?;
+        return Ok(report.finish(superseded));
     }
-
-    /// Saves the list of the leaf that had `former`, unless it is empty.
-    fn save(transaction: &mut StoreTransaction<'_>, former: &FormerWrites) -> Result<()> {
-        let mut sequences = BTreeMap::<ActorId, RoaringTreemap>::new();
-        for Version { actor, sequence } in former.seen.iter() {
-            let lost_range = transaction.get_highest_sequence(actor)? + 1..=sequence;
-            if !lost_range.is_empty() {
-                sequences.entry(actor).or_default().insert_range(lost_range);
-            }
-        }
-        for version in &former.live_versions {
-            sequences.entry(version.actor).and_modify(|listed| _ = listed.remove(version.sequence));
-        }
-        sequences.retain(|_, listed| !listed.is_empty());
-        if sequences.is_empty() {
-            return Ok(());
-        }
-        let (device, RestoreId { generation, rollback_count }) =
-            (transaction.store.get_principal().device, get_restore_id(transaction)?);
-        let key = format!("{}{device}/{}/{rollback_count}", Self::KEY_PREFIX, generation.0);
-        let sequences = sequences.iter().map(|(actor, listed)| (*actor, encode_positions(listed))).collect();
-        system::write_value(transaction, &key, &Self { prefixes: former.state.active.clone(), sequences })?;
-        transaction.end_local_transaction()
+    let FormerWrites { writes, seen, live_versions, .. } = FormerWrites::read(transaction, &state, fork)?;
+    for FormerWrite { key, header, value } in writes {
+        report.add_write(&WriteHeader { key: &key, ..header }, &value);
     }
+    Ok(report.finish(SupersededWrites::new(fork, state.active, &seen, live_versions)))
 }
 
 pub struct FormerWrites {
@@ -137,10 +73,9 @@ pub struct FormerWrites {
 }
 
 impl FormerWrites {
-    /// Removes the pending writes and the actor table, which belong to the log that the cloud lost after `fork`.
-    pub(super) fn take(transaction: &mut StoreTransaction<'_>, state: &LeafState, fork: Position) -> Result<Self> {
+    fn read(transaction: &mut StoreTransaction<'_>, state: &LeafState, fork: Position) -> Result<Self> {
         let (device, live_positions) = (transaction.store.get_principal().device, transaction.get_live_positions()?);
-        let (mut writes, mut action_ids, mut after) = (Vec::new(), Vec::new(), fork);
+        let (mut writes, mut action_ids, mut after) = (Vec::<FormerWrite>::new(), Vec::new(), fork);
         while let Some(stored) = records::read_next_record(transaction.connection, after)? {
             after = stored.record.positions.get_last();
             stored.visit_writes(|position, header, value| {
@@ -148,6 +83,7 @@ impl FormerWrites {
                     writes.extend((header.device == device).then(|| FormerWrite::new(header, value)));
                     action_ids.extend(ActionId::parse_key(header.key));
                 }
+                writes.last_mut().into_iter().for_each(|last| last.header.ends_transaction |= header.ends_transaction);
                 Ok(())
             })?;
         }
@@ -176,7 +112,12 @@ impl FormerWrites {
         };
         let (rewind, mut seen) = (Rewind { fork, versions: list_versions(fork)? }, list_versions(0)?);
         seen.extend(transaction.state.unpositioned.iter());
+        Ok(Self { rewind, writes, decisions, seen, live_versions, state: state.clone() })
+    }
 
+    /// Removes the pending writes and the actor table, which belong to the log that the cloud lost after `fork`.
+    pub(super) fn take(transaction: &mut StoreTransaction<'_>, state: &LeafState, fork: Position) -> Result<Self> {
+        let former = Self::read(transaction, state, fork)?;
         rewrite_index(transaction, |row| row.entries.clear())?;
         transaction.connection.execute_batch("DELETE FROM pending; DELETE FROM actors")?;
         let store_state = &mut transaction.state;
@@ -184,7 +125,7 @@ impl FormerWrites {
         store_state.out_of_band_ledgers.clear();
         // The actor's next sequence may follow one that the cloud lacks.
         transaction.last_local_version = None;
-        Ok(Self { rewind, writes, decisions, seen, live_versions, state: state.clone() })
+        Ok(former)
     }
 
     /// Makes those pending that the new log lacks.
@@ -202,7 +143,6 @@ impl FormerWrites {
             }
         }
         save_missing_writes(transaction, std::mem::take(&mut self.writes), self.rewind.fork)?;
-        SupersededWrites::save(transaction, &self)?;
         // The new log may have a commit without its outcome or its refunds.
         for (id, former) in self.decisions {
             let current = contract::get_record(transaction, &id)?;
@@ -212,30 +152,17 @@ impl FormerWrites {
                 transaction.end_local_transaction()?;
             }
         }
-        save_rewind(transaction, &self.rewind)
+        // A repair records the rewind of the damaged log.
+        if transaction.state.is_repairing { Ok(()) } else { save_rewind(transaction, &self.rewind) }
     }
 }
 
-/// Makes those of `writes` pending that the store lacks, unless another leaf has superseded them. Another device's write is
-/// left to that device if the store lacks its predecessor. A write that a damaged store has skipped returns as a copy.
-pub fn save_missing_writes(
-    transaction: &mut StoreTransaction<'_>,
-    writes: Vec<FormerWrite>,
-    fork: Position,
-) -> Result<()> {
+/// Makes those of `writes` pending that the store lacks. Another device's write is left to that device if the store lacks its
+/// predecessor.
+fn save_missing_writes(transaction: &mut StoreTransaction<'_>, writes: Vec<FormerWrite>, fork: Position) -> Result<()> {
     let (device, mut last_id) = (transaction.store.get_principal().device, None);
-    // The log takes no write as superseded that arrives after its successor.
-    let superseded = SupersededWrites::find_versions(transaction, &writes, fork)?;
-    let (skipped, mut skipped_rows) = (SkippedWrites::load(transaction)?, Vec::new());
-    let overwritten = FxHashSet::from_iter(writes.iter().flat_map(|write| write.header.supersedes.clone()));
     for FormerWrite { key, header, value } in writes {
         let header = WriteHeader { key: &key, read_position: header.read_position.min(fork), ..header };
-        if superseded.contains(&header.version) {
-            continue;
-        }
-        if !overwritten.contains(&header.version) && skipped.lacks_copy(transaction, &header)? {
-            skipped_rows.push(PendingRow::from_write(&header, &value)?);
-        }
         let Version { actor, sequence } = header.version;
         let next_sequence = transaction.get_highest_sequence(actor)? + 1;
         if sequence < next_sequence || (sequence > next_sequence && header.device != device) {
@@ -249,6 +176,5 @@ pub fn save_missing_writes(
         }
         last_id = Some(transaction.add_pending_write(&header, &value)?);
     }
-    last_id.map_or(Ok(()), |id| pending::end_transaction(transaction.connection, id))?;
-    add_copies(transaction, &skipped_rows)
+    last_id.map_or(Ok(()), |id| pending::end_transaction(transaction.connection, id))
 }

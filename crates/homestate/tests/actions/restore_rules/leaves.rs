@@ -4,6 +4,7 @@ mod actions;
 mod archived;
 mod lost_cursor;
 mod peers;
+mod staged_reports;
 mod subscriptions;
 
 use homestate::{Exchange, LeafSubscription, exchange::Event};

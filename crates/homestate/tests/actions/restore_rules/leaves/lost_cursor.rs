@@ -2,10 +2,7 @@
 
 use homestate_core::memory_log::MemoryLog;
 
-use super::{
-    super::damaged_stores::{build_value, damage_text, damage_values, try_sync},
-    *,
-};
+use super::*;
 
 #[test]
 fn a_leaf_waits_out_the_hold_and_then_saves_again_the_writes_that_only_it_had() {
@@ -86,7 +83,8 @@ fn a_damaged_leaf_saves_again_what_a_restore_lost_and_does_not_report() {
     world.sync(WATCH);
     world.damage_device(WATCH, |_| {});
     world.restore_snapshot(backup);
-    [WATCH, LAPTOP, PHONE, WATCH, WATCH, LAPTOP, PHONE].into_iter().for_each(|index| world.sync(index));
+    assert!(sync_until_error(&mut world, WATCH).contains("it has yet to upload"));
+    [LAPTOP, PHONE, WATCH, WATCH, LAPTOP, PHONE].into_iter().for_each(|index| world.sync(index));
     assert_everywhere(&world, "rule/a", &["watch"]);
     assert_eq!(read_values(&world, LAPTOP, "note/a"), ["phone"]);
 }
@@ -221,60 +219,6 @@ fn a_leaf_saves_again_its_lost_refusal() {
 }
 
 #[test]
-fn a_leaf_uploads_nothing_ahead_of_a_damaged_store_that_needs_its_write() {
-    let mut world = create_archived_world();
-    let backup = world.log.clone();
-    world.get_store(WATCH).put("rule/photo", build_value("rule/photo")).unwrap();
-    [WATCH, PHONE].into_iter().for_each(|index| sync_with_archive(&mut world, index));
-    world.get_store(PHONE).put("rule/seat", build_value("rule/seat")).unwrap();
-    sync_with_archive(&mut world, PHONE);
-    sync_with_archive(&mut world, WATCH);
-    put(&world, WATCH, "rule/meal", "follows the seat");
-    damage_values(&mut world, PHONE, &["rule/photo"]);
-    world.restore_snapshot(backup);
-    world.authority.set_archive_progress(restore::ArchiveProgress::Through(u64::MAX));
-    assert!(matches!(try_sync(&mut world, PHONE), Ok(()) | Err(Error::Damaged(_))));
-    world.sync(LAPTOP);
-    let error = sync_until_error(&mut world, WATCH);
-    assert!(error.ends_with(&format!("have: {}", get_device_id(PHONE))), "{error}");
-    assert!(world.log.get_item("rule/meal").unwrap().is_absent());
-    assert_eq!(world.get_store(WATCH).get("rule/seat").unwrap().item.versions.len(), 1);
-    world.send_as_operator(Request::Restore(restore::Request::OverrideHold)).unwrap();
-    for index in [WATCH, PHONE, PHONE, PHONE, WATCH, LAPTOP] {
-        let result = try_sync(&mut world, index);
-        assert!(matches!(result, Ok(()) | Err(Error::Damaged(_))), "device {index}: {result:?}");
-    }
-    assert_eq!(restore::get_awaited_devices(&mut world.log).unwrap(), None);
-    for (index, key) in (0..3).flat_map(|index| [(index, "rule/photo"), (index, "rule/seat")]) {
-        let item = world.get_store(index).get(key).unwrap().item;
-        assert!(item.iter_values().eq([&build_value(key)]), "{key} on device {index}");
-    }
-}
-
-#[test]
-fn a_leaf_returns_its_write_that_a_damaged_store_has_skipped() {
-    let mut world = create_archived_world();
-    let (backup, keys) = (world.log.clone(), ["rule/photo", "rule/seat"]);
-    for key in keys {
-        world.get_store(WATCH).put(key, build_value(key)).unwrap();
-        [WATCH, PHONE].into_iter().for_each(|index| sync_with_archive(&mut world, index));
-    }
-    // Without its index the phone cannot tell that it has lost a leaf's write.
-    damage_text(&mut world, PHONE, "photo");
-    world.restore_snapshot(backup);
-    world.authority.set_archive_progress(restore::ArchiveProgress::Through(u64::MAX));
-    for index in [LAPTOP, PHONE, PHONE, PHONE, PHONE] {
-        assert!(matches!(try_sync(&mut world, index), Ok(()) | Err(Error::Damaged(_))));
-    }
-    assert!(!restore::SkippedWrites::load(&mut world.log).unwrap().is_empty());
-    [WATCH, PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
-    for (index, key) in (0..3).flat_map(|index| keys.map(|key| (index, key))) {
-        let item = world.get_store(index).get(key).unwrap().item;
-        assert!(item.iter_values().eq([&build_value(key)]), "{key} on device {index}");
-    }
-}
-
-#[test]
 fn a_leaf_does_not_wait_for_a_store_whose_report_is_incomplete() {
     let mut world = create_world();
     let (backup, phone_backup) = (world.log.clone(), world.take_backup(PHONE));
@@ -285,67 +229,4 @@ fn a_leaf_does_not_wait_for_a_store_whose_report_is_incomplete() {
     assert_eq!(restore::get_awaited_devices(&mut world.log).unwrap(), Some(vec![get_device_id(PHONE)]));
     world.send_as_operator(Request::Restore(restore::Request::OverrideHold)).unwrap();
     assert_refused(&world.submit_and_sync(LAPTOP, build_keyed_booking("second", "trip")), Reason::Duplicate);
-}
-
-/// Returns a world with two leaves of `rule/`, and their indexes in the order in which they report.
-fn create_world_with_two_leaves() -> (World, [usize; 2]) {
-    let mut world = create_world();
-    let ring = world.enroll_store(Some(LeafSubscription::for_prefixes(["rule/"])));
-    world.sync_all();
-    (world, [WATCH, ring])
-}
-
-#[test]
-fn a_leaf_does_not_save_again_a_value_that_another_leaf_has_overwritten() {
-    for (overwriter_order, overwrite_count) in [(0, 1), (0, 2), (1, 1), (1, 2)] {
-        let (mut world, leaves) = create_world_with_two_leaves();
-        let (backup, overwriter, writer) = (world.log.clone(), leaves[overwriter_order], leaves[1 - overwriter_order]);
-        put(&world, writer, "rule/seat", "window");
-        put(&world, writer, "rule/meal", "vegan");
-        [writer, overwriter].into_iter().for_each(|index| world.sync(index));
-        for value in &["middle", "aisle"][2 - overwrite_count..] {
-            put(&world, overwriter, "rule/seat", value);
-            world.sync(overwriter);
-        }
-        world.get_store(overwriter).compact().unwrap();
-        world.restore_snapshot(backup);
-        [LAPTOP, PHONE, leaves[0], leaves[1], leaves[0], LAPTOP, PHONE].into_iter().for_each(|index| world.sync(index));
-        assert_everywhere(&world, "rule/seat", &["aisle"]);
-        assert_everywhere(&world, "rule/meal", &["vegan"]);
-    }
-}
-
-#[test]
-fn a_leaf_saves_again_a_value_that_another_leaf_did_not_show_and_has_not_overwritten() {
-    let (mut world, [first, second]) = create_world_with_two_leaves();
-    world.get_store(second).subscribe_prefix("note/").unwrap();
-    world.sync(second);
-    let backup = world.log.clone();
-    ["note/a", "rule/a", "rule/b"].into_iter().for_each(|key| _ = put(&world, second, key, "leaf"));
-    put(&world, first, "rule/b", "concurrent");
-    world.sync(second);
-    world.put_from_cloud("rule/a", "service");
-    world.sync(first);
-    world.restore_snapshot(backup);
-    put(&world, PHONE, "note/a", "concurrent");
-    [LAPTOP, PHONE, first, second, LAPTOP].into_iter().for_each(|index| world.sync(index));
-    let count_values = |key| read_values(&world, LAPTOP, key).len();
-    assert_eq!(
-        (read_values(&world, LAPTOP, "rule/a"), ["note/a", "rule/b"].map(count_values)),
-        (vec!["leaf".into()], [2; 2])
-    );
-}
-
-#[test]
-fn a_leaf_reloads_only_after_the_report_of_each_leaf_with_a_lower_id() {
-    let (mut world, [first, second]) = create_world_with_two_leaves();
-    let backup = world.log.clone();
-    put(&world, second, "rule/seat", "window");
-    [second, first].into_iter().for_each(|index| world.sync(index));
-    world.restore_snapshot(backup);
-    [LAPTOP, PHONE].into_iter().for_each(|index| world.sync(index));
-    let error = sync_until_error(&mut world, second);
-    assert!(error.ends_with(&format!("have: {}", get_device_id(first))), "{error}");
-    [first, second].into_iter().for_each(|index| world.sync(index));
-    assert_eq!(restore::get_awaited_devices(&mut world.log).unwrap(), None);
 }

@@ -1,0 +1,138 @@
+//! Stages the [reports of leaves](homestate_core::restore::LeafReportPart) as private items, which take no effect yet.
+//!
+//! A leaf repeats its report in each session until it has reloaded. Only the writes that are new are stored.
+
+use homestate_core::{
+    DeviceId, Error, Principal, Result,
+    batch::Batch,
+    knowledge::VersionVector,
+    restore::{Input, LeafReportPart, SkippedWrites, SupersededWrites},
+    sync::get_seen,
+    system::{self, SystemKey, SystemValue},
+    view::ItemView,
+    wire::Message,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{overlay::Overlay, round::Evaluator, session::Session};
+
+const REPORT_PREFIX: &str = SystemKey::LeafReport.get_prefix();
+
+/// What is stored of one leaf's report.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct StagedReport {
+    pub principal: Principal,
+    pub batch_count: u64,
+    /// The last version of each actor in the batches.
+    last_versions: VersionVector,
+    /// A session has sent its last part since the last merge.
+    is_complete: bool,
+    /// It outlasts the merge, for the leaves that report after an override.
+    pub superseded: SupersededWrites,
+}
+
+impl SystemValue for StagedReport {}
+
+impl StagedReport {
+    fn load(overlay: &mut Overlay<'_>, device: DeviceId) -> Result<Option<Self>> {
+        system::read_first_value(overlay, &format!("{REPORT_PREFIX}{device}"))
+    }
+
+    pub fn list_all(overlay: &mut Overlay<'_>) -> Result<Vec<Self>> {
+        let items = overlay.list_items(REPORT_PREFIX, None, usize::MAX)?;
+        items.iter().flat_map(|item| item.iter_values()).map(|value| system::decode_value(value)).collect()
+    }
+
+    fn build_key(&self) -> String {
+        format!("{REPORT_PREFIX}{}", self.principal.device)
+    }
+
+    fn build_batch_key(&self, index: u64) -> String {
+        format!("{}{}/{index}", SystemKey::StagedWrites.get_prefix(), self.principal.device)
+    }
+
+    fn store(&self, overlay: &mut Overlay<'_>) -> Result<()> {
+        overlay.replace_authority_only_item(&self.build_key(), Some(system::encode_value(self)?))
+    }
+
+    /// Reports whether a merge has writes to take from this report.
+    pub fn is_ready(&self) -> bool {
+        self.is_complete && self.batch_count > 0
+    }
+
+    pub fn read_batch(&self, overlay: &mut Overlay<'_>, index: u64) -> Result<Batch> {
+        let key = self.build_batch_key(index);
+        system::read_first_value(overlay, &key)?.ok_or_else(|| Error::Storage(format!("the item {key:?} is missing")))
+    }
+
+    pub fn delete_batches(&mut self, overlay: &mut Overlay<'_>) -> Result<()> {
+        for index in 0..std::mem::take(&mut self.batch_count) {
+            overlay.replace_authority_only_item(&self.build_batch_key(index), None)?;
+        }
+        (self.last_versions, self.is_complete) = Default::default();
+        self.store(overlay)
+    }
+}
+
+/// Deletes the reports of the leaves that `is_selected` accepts. No session may be in the middle of one.
+pub(crate) fn discard_leaf_reports(overlay: &mut Overlay<'_>, is_selected: impl Fn(DeviceId) -> bool) -> Result<()> {
+    for mut report in StagedReport::list_all(overlay)?.into_iter().filter(|report| is_selected(report.principal.device))
+    {
+        report.delete_batches(overlay)?;
+        overlay.replace_authority_only_item(&report.build_key(), None)?;
+    }
+    Ok(())
+}
+
+impl Evaluator<'_> {
+    /// After the last part the session's `Hello` is evaluated again.
+    pub(crate) fn stage_leaf_report(&mut self, session: &mut Session, part: LeafReportPart) -> Result<()> {
+        let principal = session.principal.clone();
+        let stored = StagedReport::load(&mut self.overlay, principal.device)?;
+        let mut report = stored.clone().unwrap_or_else(|| {
+            let (batch_count, last_versions, is_complete, superseded) = Default::default();
+            StagedReport { principal, batch_count, last_versions, is_complete, superseded }
+        });
+        match part {
+            LeafReportPart::Writes(batch) => {
+                self.upload_bytes += batch.get_encoded_bytes();
+                self.stage_batch(&mut report, batch)?;
+                session.queue_keepalive();
+            }
+            LeafReportPart::End(superseded) => {
+                superseded.decode_sequences()?;
+                (report.is_complete, report.superseded) = (report.batch_count > 0, superseded);
+                self.apply_restore_input(Input::LeafReport(report.principal.device))?;
+                session.has_leaf_report = true;
+                session
+                    .deferred_hello
+                    .take()
+                    .into_iter()
+                    .for_each(|hello| session.inbox.push_front(Message::Hello(*hello)));
+            }
+        }
+        if stored.as_ref() == Some(&report) { Ok(()) } else { report.store(&mut self.overlay) }
+    }
+
+    fn stage_batch(&mut self, report: &mut StagedReport, batch: Batch) -> Result<()> {
+        batch.validate()?;
+        let (overlay, mut new_indexes) = (&mut self.overlay, Vec::new());
+        let (seen, skipped) =
+            (get_seen(overlay, &batch.versions.iter_last_versions().collect())?, SkippedWrites::load(overlay)?);
+        for entry in batch.iter_entries().filter(|entry| !report.last_versions.contains(entry.header.version)) {
+            if !seen.contains(entry.header.version) || skipped.lacks_copy(overlay, &entry.header)? {
+                new_indexes.push(entry.index);
+            }
+        }
+        let Some(batch) = batch.filter(|entry| new_indexes.binary_search(&entry.index).is_ok())? else { return Ok(()) };
+        // The leaf is blocked until its report is complete, and so is every other leaf.
+        if let Some(error) = self.find_reupload_refusal(&batch, |_| Ok(true))? {
+            return Err(error);
+        }
+        let key = report.build_batch_key(report.batch_count);
+        self.overlay.replace_authority_only_item(&key, Some(system::encode_value(&batch)?))?;
+        report.batch_count += 1;
+        report.last_versions.extend(batch.versions.iter_last_versions());
+        Ok(())
+    }
+}

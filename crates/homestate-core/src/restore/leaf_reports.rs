@@ -1,0 +1,166 @@
+//! What a leaf uploads to a cloud that has lost a part of its log.
+//!
+//! A leaf's report has only its own writes, so it is not causally closed, and two leaves' writes may depend on each other.
+//! The authority therefore *stages* the reports, and appends them in one merge once no awaited store is left to report.
+//! Until then each leaf shows its former log.
+//!
+//! A damaged store may need a staged write before it can report. It gets those that it had seen by a [`StagedWritesRequest`].
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use roaring::RoaringTreemap;
+use serde::{Deserialize, Serialize};
+
+use super::{RestoreId, get_state, list_incomplete_reports};
+use crate::{
+    ActorId, DeviceId, Position, Result, Version,
+    batch::{Batch, BatchBuilder, WriteHeader},
+    encoding::{decode_positions, encode_positions},
+    knowledge::VersionVector,
+    leaf::PrefixSet,
+    system::{self, SystemKey, SystemValue},
+    view::{ItemView, Transaction},
+};
+
+/// Follows a `Hello` with [`crate::leaf::LeafMode::Diverged`], which is answered after the last part.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum LeafReportPart {
+    /// The leaf's own live writes after the fork, and then its pending writes. The sequences may have gaps.
+    Writes(Batch),
+    End(SupersededWrites),
+}
+
+/// The writes that a leaf had seen and no longer showed. The writes that superseded them may be lost.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SupersededWrites {
+    /// The end of the log that the leaf shares with the cloud.
+    pub fork: Position,
+    /// The leaf showed no write to another user key, so `sequences` says nothing about those.
+    pub prefixes: PrefixSet,
+    /// From [`encode_positions`].
+    sequences: BTreeMap<ActorId, Bytes>,
+}
+
+impl SupersededWrites {
+    /// Lists the versions that `seen` covers, except `live_versions`.
+    pub fn new(
+        fork: Position,
+        prefixes: PrefixSet,
+        seen: &VersionVector,
+        live_versions: impl IntoIterator<Item = Version>,
+    ) -> Self {
+        let mut sequences = BTreeMap::<ActorId, RoaringTreemap>::new();
+        for Version { actor, sequence } in seen.iter() {
+            sequences.entry(actor).or_default().insert_range(1..=sequence);
+        }
+        for Version { actor, sequence } in live_versions {
+            sequences.entry(actor).and_modify(|listed| _ = listed.remove(sequence));
+        }
+        sequences.retain(|_, listed| !listed.is_empty());
+        let sequences = sequences.iter().map(|(actor, listed)| (*actor, encode_positions(listed))).collect();
+        Self { fork, prefixes, sequences }
+    }
+
+    pub fn decode_sequences(&self) -> Result<BTreeMap<ActorId, RoaringTreemap>> {
+        self.sequences.iter().map(|(actor, bytes)| Ok((*actor, decode_positions(bytes)?))).collect()
+    }
+}
+
+/// Divides a leaf's writes into the parts of its report.
+pub struct LeafReportBuilder {
+    fork: Position,
+    max_batch_raw_bytes: usize,
+    parts: Vec<LeafReportPart>,
+    builder: BatchBuilder,
+    last_versions: VersionVector,
+}
+
+impl LeafReportBuilder {
+    pub fn new(fork: Position, max_batch_raw_bytes: usize) -> Self {
+        let (parts, builder, last_versions) = Default::default();
+        Self { fork, max_batch_raw_bytes, parts, builder, last_versions }
+    }
+
+    /// Ignores a write that does not follow its actor's previous one.
+    pub fn add_write(&mut self, header: &WriteHeader<'_>, value: &[u8]) {
+        if !self.last_versions.contains(header.version) {
+            self.last_versions.insert(header.version);
+            // A later position belongs to the lost log.
+            let read_position = header.read_position.min(self.fork);
+            self.builder.push(&WriteHeader { read_position, ..header.clone() }, value);
+        }
+        if header.ends_transaction && self.builder.get_raw_bytes() >= self.max_batch_raw_bytes {
+            self.finish_batch();
+        }
+    }
+
+    pub fn get_last_versions(&self) -> &VersionVector {
+        &self.last_versions
+    }
+
+    fn finish_batch(&mut self) {
+        let builder = std::mem::take(&mut self.builder);
+        self.parts.extend((!builder.is_empty()).then(|| LeafReportPart::Writes(builder.finish_for_transfer())));
+    }
+
+    pub fn finish(mut self, superseded: SupersededWrites) -> Vec<LeafReportPart> {
+        self.finish_batch();
+        self.parts.push(LeafReportPart::End(superseded));
+        self.parts
+    }
+}
+
+/// Returns the devices that must report before the staged writes are appended, because those may depend on theirs.
+pub fn list_leaf_blockers(view: &mut dyn ItemView) -> Result<Vec<DeviceId>> {
+    // These have uploaded all that they still have.
+    let (state, incomplete) = (get_state(view)?, list_incomplete_reports(view)?);
+    let mut devices = state.list_awaited_devices();
+    devices.retain(|device| !incomplete.contains(device) && !state.has_staged_report(*device));
+    Ok(devices)
+}
+
+/// Asks the authority to append the staged writes that a damaged store had seen. The store sends it with its reupload, or
+/// once it needs none, so the log then has all else that those writes depend on.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StagedWritesRequest {
+    pub restore_id: RestoreId,
+    /// The leaves whose reports were staged at the time.
+    pub leaves: BTreeSet<DeviceId>,
+    pub seen: VersionVector,
+    /// Set by the authority, in the merge that appends the writes.
+    pub is_answered: bool,
+}
+
+impl SystemValue for StagedWritesRequest {}
+
+impl StagedWritesRequest {
+    const KEY_PREFIX: &str = SystemKey::StagedWritesRequest.get_prefix();
+
+    /// Returns the request of `device`. Of the concurrent requests of its stores, each is repeated until it is the only one.
+    pub fn load(view: &mut dyn ItemView, device: DeviceId) -> Result<Option<Self>> {
+        system::read_first_value(view, &format!("{}{device}", Self::KEY_PREFIX))
+    }
+
+    pub fn save(&self, transaction: &mut dyn Transaction, device: DeviceId) -> Result<()> {
+        system::write_value(transaction, &format!("{}{device}", Self::KEY_PREFIX), self)
+    }
+
+    /// Returns the unanswered requests with their keys.
+    pub fn list_unanswered(view: &mut dyn ItemView) -> Result<Vec<(String, Self)>> {
+        let items = view.list_items(Self::KEY_PREFIX, None, usize::MAX)?.into_iter();
+        // A decoding error would repeat in each round, and block the household.
+        let requests = items.filter_map(|item| {
+            let request: Self = system::decode_item(&item, |first, _| first).ok()??;
+            (!request.is_answered).then_some((item.key, request))
+        });
+        Ok(requests.collect())
+    }
+
+    /// Reports whether this request asks for all that `other` does.
+    pub fn includes(&self, other: &Self) -> bool {
+        self.restore_id == other.restore_id
+            && self.leaves.is_superset(&other.leaves)
+            && self.seen.contains_all(&other.seen)
+    }
+}

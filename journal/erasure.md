@@ -19,8 +19,21 @@ leaves,family,scopes,erasure,ledger`) a restore lost an erasure that had not ret
 retirement of a value. The repeated request found the record and succeeded, and the value stayed on every replica. No report can
 bring a private item, so such a request now runs its job again. That second run also removes the puts that arrived after the first.
 Running the job for every repetition would remove concurrent puts without any restore, because each request is repeated until it succeeds.
-**Not fixed:** if no request is repeated, because its client has ended or a gap of the archive has lost a confirmed erasure, the value stays. A report
-cannot run the job, since the record has neither the prefix nor the versions that it covered. A version vector in the record would allow that.
+The same holds for `member remove`.
+
+**The record says which writes its log had.** Without a repeated request the value of those seeds stayed, because a report cannot
+run the job. The record now has the log's last 64 epochs, which identify the positions that a restored log shares, and the last versions
+of the 256 actors that wrote last, which identify the lost writes. Each merge and each upload retires what they cover, and no store copies it.
+
+| Rejected | Why |
+|---|---|
+| The whole actor table | Each process is an actor, so a record could have 1 MB, and a leaf keeps every record |
+| The actors of the retired versions | It misses an overwritten value whose successor the restore has lost too |
+| Every position through the reporter's fork | After a second restore that includes puts which followed the erasure |
+| Running the job again from the hash | It would remove the later puts |
+
+**Open:** such a report does not clear key names from action records. It also misses a write that the restored log lacks, if another store
+returns it and its actor is not among the 256.
 
 **A concurrent put survives.** The alternative loses a write that its author saved without knowing of the erasure. In a deleted
 scope it has nowhere to stay, so the cloud retires it and notes its sequence, and its device keeps a decoded copy.

@@ -7,7 +7,7 @@
 use homestate_core::{
     DeviceId, Error, Position, Principal, Result, Role, Version,
     contract::{self, ACTION_PREFIX, ErasedRange},
-    erasure::{self, DeletedScope, Erasure, RECORD_PREFIX, Request, Response},
+    erasure::{self, DeletedScope, ErasedWrites, Erasure, ErasureExtent, RECORD_PREFIX, Request, Response},
     membership,
     scope::{self, ScopeId, ScopeRecord, StoredScopeKey},
     scope_id::NAME_MARKER,
@@ -98,6 +98,8 @@ impl ErasureState {
         if self.horizon == 0 {
             return Ok(());
         }
+        // An upload may have repeated an erased write.
+        self.horizon = erasure::get_horizon(overlay)?;
         // No node has compacted the writes that a reported erasure retired during the hold.
         if std::mem::replace(&mut self.was_held, is_held) && !is_held {
             self.raise_horizon(overlay, 0)?;
@@ -117,7 +119,12 @@ impl ErasureState {
     /// deletion of a scope that this log has written to.
     pub fn finish_report(&mut self, overlay: &mut Overlay<'_>) -> Result<()> {
         if self.horizon == 0 {
-            return Ok(());
+            // A damaged store may report a record without the horizon.
+            let Some(salt) = ErasedWrites::load(overlay, None)?.iter().map(ErasureExtent::get_salt).min() else {
+                return Ok(());
+            };
+            self.raise_horizon(overlay, salt)?;
+            *self = Self::load(overlay, self.was_held)?;
         }
         self.deleted_scopes.clone().iter().try_for_each(|id| self.add_job(overlay, None, id.build_prefix(), true))?;
         self.raise_horizon(overlay, 0)
@@ -273,7 +280,11 @@ impl Evaluator<'_> {
         // A restore may have lost a leaf's enrollment.
         discard_leaf_reports(overlay, |_| true)?;
         self.household.partial_uploads.discard_messages(overlay)?;
-        let record = Erasure::new(erasure::read_salt(overlay)?.unwrap_or_default(), prefix);
+        let erasure = Erasure::new(erasure::read_salt(overlay)?.unwrap_or_default(), prefix);
+        let actors = overlay.log.get_actor_changes(0)?.into_iter().filter(|entry| entry.device != DeviceId::PRIVATE);
+        let actors = actors.map(|entry| (entry.position, Version { actor: entry.actor, sequence: entry.sequence }));
+        let record =
+            ErasureExtent::new(erasure, overlay.log.get_head()?.position, overlay.log.get_epochs()?, actors.collect());
         overlay.run_transaction(DeviceId::CLOUD, |overlay| system::write_value(overlay, record_key, &record))
     }
 }

@@ -13,7 +13,7 @@ use homestate_core::{
     batch::{Batch, Operation, WriteHeader},
     contract::{self, Policy, repetition::Repetitions},
     delegation::{Delegation, DelegationScope},
-    erasure::{self, Erasures},
+    erasure::{self, ErasedWrites, Erasures},
     knowledge::VersionVector,
     membership,
     replaced_values::restore_withheld_values,
@@ -126,6 +126,7 @@ pub(super) fn ingest_batch(
     let (mut repetitions, mut scope) = (Repetitions::default(), DelegationScope::default());
     let (mut skipped, mut overwritten) = (SkippedWrites::load(overlay)?, Vec::new());
     let (erasure_horizon, mut erasures) = (erasure::get_horizon(overlay)?, None);
+    let (mut erased_writes, mut erased_versions) = (None, Vec::new());
     batch.visit_writes(|entry, value| {
         let (header, transaction_index) = (entry.header, next_transaction_index);
         if header.ends_transaction {
@@ -151,6 +152,17 @@ pub(super) fn ingest_batch(
         overwritten.extend(predecessors.map(|version| (header.key.to_owned(), *version)));
         if erasures.is_none() && rules.get_seen_position(&header) < erasure_horizon {
             erasures = Some(Erasures::load_after(overlay, 0)?);
+        }
+        // A restore has lost this write, and a damaged store's report has brought back only its erasure.
+        if erasures.as_ref().is_some_and(|erasures| erasures.covers(header.key, 0)) {
+            let erased_writes = match &mut erased_writes {
+                Some(loaded) => loaded,
+                unloaded => unloaded.insert(ErasedWrites::load(overlay, None)?),
+            };
+            if erased_writes.contains(header.key, header.version, None) {
+                erased_versions.push((header.key.to_owned(), header.version));
+                return Ok(());
+            }
         }
         let may_hide_delete = header.operation != Operation::Delete
             && (header.read_position < rules.purge_horizon
@@ -198,7 +210,13 @@ pub(super) fn ingest_batch(
     replaced_copies.append(&mut find_late_copies(overlay, &system_keys, &skipped)?);
     retire_copies(overlay, skipped, &overwritten)?;
     if !replaced_copies.is_empty() {
-        overlay.run_transaction(DeviceId::CLOUD, |overlay| retire_live_copies(overlay, replaced_copies))?;
+        overlay.run_transaction(DeviceId::CLOUD, |overlay| retire_live_versions(overlay, replaced_copies))?;
+    }
+    if !erased_versions.is_empty() {
+        overlay.run_transaction(DeviceId::CLOUD, |overlay| {
+            retire_live_versions(overlay, erased_versions)?;
+            erasure::raise_horizon(overlay, 0)
+        })?;
     }
     overwrites.map_or(Ok(()), |overwrites| overwrites.apply(overlay))?;
     reports.revert(overlay)?;
@@ -218,7 +236,7 @@ fn retire_copies(
         return Ok(());
     }
     overlay.run_transaction(DeviceId::CLOUD, |overlay| {
-        retire_live_copies(
+        retire_live_versions(
             overlay,
             overwritten.iter().map(|(key, original)| (key.clone(), get_copy_version(*original))),
         )?;
@@ -226,15 +244,15 @@ fn retire_copies(
     })
 }
 
-/// Retires those of `copies` that are live. Each has its key.
-pub(crate) fn retire_live_copies(
+/// Retires those of `versions` that are live. Each has its key.
+pub(crate) fn retire_live_versions(
     overlay: &mut Overlay<'_>,
-    copies: impl IntoIterator<Item = (String, Version)>,
+    versions: impl IntoIterator<Item = (String, Version)>,
 ) -> Result<()> {
     let start_position = overlay.get_head_position();
-    for (key, copy) in copies {
-        if overlay.get_versions(&key)?.get_version_ids().contains(&copy) {
-            overlay.retire(&key, copy)?;
+    for (key, version) in versions {
+        if overlay.get_versions(&key)?.get_version_ids().contains(&version) {
+            overlay.retire(&key, version)?;
         }
     }
     if overlay.get_head_position() > start_position { overlay.record_retirement() } else { Ok(()) }

@@ -28,10 +28,8 @@ impl Evaluator<'_> {
             return Err(Error::PermissionDenied("only an owner may remove a member".to_owned()));
         }
         if self.overlay.get_item(&request_key)?.is_absent() {
-            let devices = self.run_step(principal, |context| {
-                let devices = enrollment::remove_member(context, member)?;
-                system::write_value(context.transaction, &request_key, &true).map(|()| devices)
-            })?;
+            let devices = self.run_step(principal, |context| enrollment::remove_member(context, member))?;
+            self.overlay.replace_authority_only_item(&request_key, Some(system::encode_value(&true)?))?;
             self.shrink_audiences(member)?;
             self.record_removals(&devices)?;
         }

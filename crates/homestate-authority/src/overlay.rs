@@ -503,7 +503,7 @@ impl Transaction for Overlay<'_> {
     }
 
     fn retire_versions(&mut self, versions: Vec<(String, Version)>) -> Result<()> {
-        crate::ingest::retire_live_copies(self, versions)
+        crate::ingest::retire_live_versions(self, versions)
     }
 
     fn has_capacity(&self) -> bool {

@@ -45,8 +45,11 @@ impl Evaluator<'_> {
         validate_size("the list of scope ids", ids.len(), MAX_STORED_KEYS)?;
         let mut keys = Vec::new();
         for id in ids {
-            let stored = StoredScopeKey::load(&mut self.overlay, id)?;
-            keys.extend(stored.filter(|stored| stored.record.includes_principal(principal)));
+            let Some(stored) = StoredScopeKey::load(&mut self.overlay, id)? else { continue };
+            // A report brings back a member's removal from the audience only in the scope's own record.
+            let logged = scope::get_scope(&mut self.overlay, id)?.filter(|logged| logged.descends_from(&stored.record));
+            let record = logged.unwrap_or(stored.record);
+            keys.extend(record.includes_principal(principal).then_some(StoredScopeKey { record, key: stored.key }));
         }
         Ok(Response::Keys(keys))
     }

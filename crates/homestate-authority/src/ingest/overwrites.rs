@@ -9,7 +9,7 @@ use homestate_core::{
 };
 use rustc_hash::FxHashSet;
 
-use super::{Candidate, MarkerRules, Overlay, retire_live_copies};
+use super::{Candidate, MarkerRules, Overlay, retire_live_versions};
 
 /// The declarations of one batch.
 #[derive(Default)]
@@ -58,7 +58,7 @@ impl UploadedOverwrites {
             }
         }
         overlay.run_transaction(DeviceId::CLOUD, |overlay| {
-            retire_live_copies(overlay, replaced)?;
+            retire_live_versions(overlay, replaced)?;
             self.item_keys.iter().try_for_each(|key| system::delete_value(overlay, key))
         })
     }

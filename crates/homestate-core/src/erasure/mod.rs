@@ -4,12 +4,14 @@
 //! a staged catch-up of the live writes, and each replica that receives a new horizon compacts at once. A record stands for the
 //! tombstones that the erasure did not leave: it makes the older tokens of its prefix stale, and flags the concurrent puts.
 
+mod extents;
 mod records;
 mod scopes;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::{
+    extents::{ErasedWrites, ErasureExtent},
     records::{Erasure, Erasures, LoggedErasure, RECORD_PREFIX},
     scopes::{DeletedScope, list_deleted_scopes},
 };

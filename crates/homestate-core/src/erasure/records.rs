@@ -21,7 +21,7 @@ type PrefixHash = [u8; 16];
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Erasure {
-    salt: u64,
+    pub(super) salt: u64,
     scope: Option<ScopeId>,
     /// Of the stored prefix.
     byte_count: usize,
@@ -37,6 +37,12 @@ fn hash_prefix(salt: u64, prefix: &[u8]) -> PrefixHash {
     std::array::from_fn(|index| digest[index])
 }
 
+/// Hashes the first `byte_count` bytes of the stored key or prefix `name`. The empty prefix has only the default scope.
+fn hash_start(salt: u64, byte_count: usize, name: &str) -> Option<PrefixHash> {
+    let is_in_scope = byte_count > 0 || is_under_prefix(name.as_bytes(), "");
+    Some(hash_prefix(salt, name.as_bytes().get(..byte_count).filter(|_| is_in_scope)?))
+}
+
 fn hash_branch(salt: u64, prefix: &str) -> Option<[u8; 2]> {
     let start = if ScopeId::from_key(prefix).is_some() { KEY_PREFIX_BYTES } else { 0 };
     let [first, second, ..] = hash_prefix(salt, &prefix.as_bytes()[..=start + prefix[start..].find('/')?]);
@@ -47,6 +53,10 @@ impl Erasure {
     pub fn new(salt: u64, prefix: &str) -> Self {
         let (hash, branch) = (hash_prefix(salt, prefix.as_bytes()), hash_branch(salt, prefix));
         Self { salt, scope: ScopeId::from_key(prefix), byte_count: prefix.len(), hash, branch }
+    }
+
+    pub(super) fn has_key(&self, key: &str) -> bool {
+        hash_start(self.salt, self.byte_count, key) == Some(self.hash)
     }
 
     /// Returns `false` only if the erased prefix does not extend `prefix`.
@@ -101,10 +111,10 @@ impl Erasures {
 
     /// Returns the last erasure of a prefix of the stored key or prefix `name`.
     pub fn find_last(&self, name: &str) -> Option<LoggedErasure> {
-        let found = self.prefixes.iter().filter_map(|(&(salt, byte_count), hashes)| {
-            let is_in_scope = byte_count > 0 || is_under_prefix(name.as_bytes(), "");
-            hashes.get(&hash_prefix(salt, name.as_bytes().get(..byte_count).filter(|_| is_in_scope)?))
-        });
+        let found = self
+            .prefixes
+            .iter()
+            .filter_map(|(&(salt, byte_count), hashes)| hashes.get(&hash_start(salt, byte_count, name)?));
         found.max().copied()
     }
 

@@ -13,6 +13,7 @@ use crate::{
     ActorId, Position, Result, Version,
     batch::{Operation, WriteHeader},
     encoding::{decode_positions, encode_positions},
+    erasure::ErasedWrites,
     system::{self, SystemKey, SystemValue},
     view::{ItemView, Transaction},
 };
@@ -103,11 +104,12 @@ impl SkippedWrites {
         Ok(())
     }
 
-    /// Reports whether the write `header` was skipped, and `view` has not seen its copy.
+    /// Reports whether the write `header` was skipped, and `view` has seen neither its copy nor its erasure.
     pub fn lacks_copy(&self, view: &mut dyn ItemView, header: &WriteHeader<'_>) -> Result<bool> {
         Ok(header.operation != Operation::Retire
             && self.contains(header.version)
-            && view.get_highest_sequence(get_copy_version(header.version).actor)? == 0)
+            && view.get_highest_sequence(get_copy_version(header.version).actor)? == 0
+            && !ErasedWrites::load(view, None)?.contains(header.key, header.version, None))
     }
 }
 

@@ -179,8 +179,6 @@ declare_system_keys! {
     Retirement = "retirement", Authority, Household, First;
     /// The horizon of erasures, their records, and the deleted scopes.
     Erasure = "erasure", Authority, Household, ByValue;
-    /// The id of a request that has removed a member.
-    MemberRemoval = "member-removal", Authority, Household, First;
     /// The last restore and its hold.
     Restore = "restore", Authority, Household, ByValue;
     /// The position at which the last reupload ended.
@@ -229,6 +227,8 @@ declare_system_keys! {
     ReplacedStores = "replaced-stores", Authority, Authority, First;
     /// The erasures that later rounds continue.
     ErasureJobs = "erasing", Authority, Authority, First;
+    /// The id of a request that has removed a member. A damaged store could report it without the removals.
+    MemberRemoval = "member-removal", Authority, Authority, First;
     /// That a device was removed outside a restore hold.
     FinalRemoval = "final-removal", Authority, Authority, First;
     /// The devices that are leaves.

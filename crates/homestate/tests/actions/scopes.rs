@@ -407,3 +407,42 @@ fn damaged_store_of_a_removed_device_names_its_lost_private_write_and_exports_th
     assert!(error.to_string().contains("lacks 1 damaged writes"), "{error}");
     assert_eq!(String::from_utf8(lines).unwrap(), "{\"scope\":\"gifts\",\"key\":\"intact\",\"value\":\"unsent\"}\n");
 }
+
+#[test]
+fn reported_removal_of_a_member_withholds_the_key_from_a_later_member_with_its_name() {
+    let mut world = World::create();
+    let (principal, record) = (world.get_store(WATCH).get_principal().clone(), build_record(2, &["gisela", "kim"]));
+    create_scope(&mut world, &record).unwrap();
+    world.sync_all();
+    let backup = world.log.clone();
+    let removal = core::erasure::Request::RemoveMember { id: 1, member: principal.member.clone() };
+    world.send_as_operator(Request::Erasure(removal)).unwrap();
+    world.sync(LAPTOP);
+    world.restore_snapshot(backup);
+    [LAPTOP, PHONE].into_iter().for_each(|index| world.sync(index));
+    let (secret_hash, device, member) = ([9; 32], get_device_id(9), principal.member.clone());
+    world.change_membership(membership::Request::CreateInvite {
+        secret_hash,
+        member,
+        role: principal.role,
+        lifetime_ms: 1,
+    });
+    world.change_membership(membership::Request::Enroll {
+        secret_hash,
+        device,
+        name: "later".into(),
+        key_hash: secret_hash,
+    });
+    let (session, request) = (u64::MAX, Request::Scope(scope::Request::GetKeys(vec![record.id])));
+    let principal = core::Principal { device, ..principal };
+    world.authority.open_session(session, principal);
+    for message in [Message::Hello(Default::default()), Message::BacklogEnd, Message::Request { id: 1, request }] {
+        world.authority.receive(session, message);
+    }
+    world.run_rounds();
+    let result = std::iter::from_fn(|| world.authority.poll_reply(session)).find_map(|reply| match reply {
+        Message::Response { result, .. } => Some(result),
+        _ => None,
+    });
+    assert_eq!(result, Some(Ok(Response::Scope(scope::Response::Keys(Vec::new())))));
+}

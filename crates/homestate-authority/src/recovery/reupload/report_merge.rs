@@ -11,7 +11,7 @@
 //! - A tombstone from after the fork has left no trace, so any such put is flagged, unless it
 //!   descends from a put that was live in the lost log.
 //!
-//! So do those under the prefix of an erasure that the upload brings.
+//! So do those under the prefix of an erasure that the upload brings. What that erasure had removed is retired.
 //!
 //! Every step is idempotent, so a new leader starts the scan again.
 
@@ -22,7 +22,7 @@ use homestate_core::{
     batch::{Batch, BatchBuilder, Operation, WriteHeader},
     contract::ReuploadWatches,
     encoding::decode_positions,
-    erasure::Erasures,
+    erasure::{ErasedWrites, Erasures},
     item::{Item, LiveVersion},
     restore::{FormerKnowledge, RestoreState, Reuploads, SkippedWrites},
     system::{self, PURGE_HORIZON_KEY, is_system_key},
@@ -65,6 +65,7 @@ pub struct ReportMerge {
     /// In the positions of the lost log. Present if the upload brought a purge that this log lacked.
     lost_purge_horizon: Option<Position>,
     erasures: Erasures,
+    erased_writes: ErasedWrites,
     live_positions: RoaringTreemap,
     /// The scan has passed `scanned_position`, and ends at `end_position`.
     scanned_position: Position,
@@ -130,6 +131,7 @@ impl ReportMerge {
             Recheck::start_for_later_rules(overlay, reupload, restore)?,
             Recheck::start(overlay, reupload, restore)?,
         ];
+        let epochs = overlay.log.get_epochs()?;
         Ok(Self {
             actors,
             former_knowledge,
@@ -137,6 +139,7 @@ impl ReportMerge {
             start_position,
             lost_purge_horizon: system::decode_item(&uploaded_purge, Position::max)?,
             erasures: Erasures::load_after(overlay, 0)?,
+            erased_writes: ErasedWrites::load(overlay, Some(&epochs))?,
             live_positions,
             scanned_position: 0,
             end_position,
@@ -190,8 +193,10 @@ impl ReportMerge {
         let (mut skipped, mut delivered_versions) = (SkippedWrites::load(overlay)?, Vec::new());
         for (position, entry) in entries.filter(|(position, _)| scanned_range.contains(position)) {
             let (header, is_live) = (entry.header, self.live_positions.contains(position));
-            let is_retired =
-                is_live && (self.is_superseded_on_device(header.version) || header.find_carried_version().is_some());
+            let is_retired = is_live
+                && (self.is_superseded_on_device(header.version)
+                    || header.find_carried_version().is_some()
+                    || self.erased_writes.contains(header.key, header.version, Some(position)));
             if skipped.lacks_copy(overlay, &header)? {
                 delivered_versions.push(header.version);
             }
@@ -338,7 +343,8 @@ impl ReportMerge {
                 && self.find_seen(live.version).is_none()
                 && live.device == DeviceId::CLOUD
         };
-        let mut puts = item.versions.iter().filter(|live| live.value.is_some());
+        let is_erased = |live: &LiveVersion| self.erased_writes.contains(&item.key, live.version, live.position);
+        let mut puts = item.versions.iter().filter(|live| live.value.is_some() && !is_erased(live));
         puts.any(|put| {
             (self.lost_purge_horizon.is_some() && self.may_have_missed_purge(put.version, put.read_position))
                 || (!self.is_superseded_on_device(put.version) && self.misses_erasure(&item.key, put.version))

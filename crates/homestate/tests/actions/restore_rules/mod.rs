@@ -4,6 +4,7 @@ mod activation;
 mod archive;
 mod damaged_stores;
 mod effects;
+mod erasures;
 mod leaves;
 mod membership_changes;
 mod overrides;

@@ -1,0 +1,68 @@
+//! An erasure that a restore has lost, and that only a damaged store reports.
+
+use homestate_core::erasure;
+
+use super::{
+    damaged_stores::{build_value, damage_text, try_sync},
+    *,
+};
+
+fn put_and_sync(world: &mut ArchivedWorld, index: usize, key: &str) {
+    world.get_store(index).put(key, build_value(key)).unwrap();
+    world.sync(index);
+}
+
+fn run_erasure(world: &mut World, request: erasure::Request) {
+    let mut send = || world.send_as_operator(Request::Erasure(request.clone())).unwrap();
+    assert!((0..3).any(|_| send() == Response::Erasure(erasure::Response::Erased)));
+}
+
+fn list_keys(view: &mut dyn ItemView) -> Vec<String> {
+    view.list_items("health/", None, usize::MAX).unwrap().into_iter().map(|item| item.key).collect()
+}
+
+#[test]
+fn erased_values_do_not_return_and_later_puts_stay() {
+    for (order, is_position_known) in [([PHONE, LAPTOP], true), ([LAPTOP, PHONE], true), ([PHONE, LAPTOP], false)] {
+        let mut world = ArchivedWorld::create();
+        world.authority.set_archive_progress(ArchiveProgress::Through(u64::MAX));
+        put_and_sync(&mut world, LAPTOP, "health/kept-by-backup");
+        let backup = world.log.clone();
+        world.get_store(LAPTOP).put("health/lost-by-backup", "value").unwrap();
+        if is_position_known {
+            world.sync(LAPTOP)
+        } else {
+            world.sync_peers(LAPTOP, PHONE)
+        }
+        world.sync(PHONE);
+        run_erasure(&mut world, erasure::Request::Erase { id: 1, prefix: "health/".into() });
+        world.sync(PHONE);
+        put_and_sync(&mut world, PHONE, "health/later");
+        put_and_sync(&mut world, PHONE, "photo");
+        // Without its index the phone has no evidence of a retirement.
+        damage_text(&mut world, PHONE, "photo");
+        world.restore_snapshot(backup);
+        world.authority.set_archive_progress(ArchiveProgress::Through(u64::MAX));
+        if order[0] == PHONE {
+            world.send_as_operator(OVERRIDE).unwrap();
+        }
+        for index in order.map(|index| [index; 3]).concat().repeat(2) {
+            assert!(matches!(try_sync(&mut world, index), Ok(()) | Err(Error::Damaged(_))));
+        }
+        assert_eq!(list_keys(&mut world.log), ["health/later"], "{order:?}, {is_position_known}");
+        for store in order.map(|index| world.get_store(index)) {
+            assert_eq!(store.read(|view| Ok(list_keys(view))).unwrap(), ["health/later"]);
+        }
+    }
+}
+
+#[test]
+fn no_store_can_report_that_the_removal_of_a_member_is_complete() {
+    let mut world = World::create();
+    let member = world.get_store(WATCH).get_principal().member.clone();
+    run_erasure(&mut world, erasure::Request::RemoveMember { id: 1, member });
+    world.sync(LAPTOP);
+    let prefix = core::system::SystemKey::MemberRemoval.get_prefix();
+    assert_eq!(world.log.list_items(prefix, None, 2).unwrap().len(), 1);
+    assert_eq!(world.get_store(LAPTOP).read(|view| Ok(view.list_items(prefix, None, 2)?)).unwrap(), []);
+}

@@ -6,7 +6,7 @@ use homestate_core::{
     DeviceId, Error, Principal, Result,
     batch::Batch,
     knowledge::VersionVector,
-    restore::{Input, LeafReportPart, SkippedWrites, SupersededWrites},
+    restore::{LeafReportPart, SkippedWrites, StagedLeaves, SupersededWrites},
     sync::get_seen,
     system::{self, SystemKey, SystemValue},
     view::ItemView,
@@ -102,7 +102,8 @@ impl Evaluator<'_> {
             LeafReportPart::End(superseded) => {
                 superseded.decode_sequences()?;
                 (report.is_complete, report.superseded) = (report.batch_count > 0, superseded);
-                self.apply_restore_input(Input::LeafReport(report.principal.device))?;
+                let device = report.principal.device;
+                self.overlay.run_transaction(DeviceId::CLOUD, |overlay| StagedLeaves::add_device(overlay, device))?;
                 session.has_leaf_report = true;
                 session
                     .deferred_hello

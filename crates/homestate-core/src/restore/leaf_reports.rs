@@ -12,7 +12,7 @@ use bytes::Bytes;
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
-use super::{RestoreId, get_state, list_incomplete_reports};
+use super::{RestoreId, get_restore_id, get_state, list_incomplete_reports};
 use crate::{
     ActorId, DeviceId, Position, Result, Version,
     batch::{Batch, BatchBuilder, WriteHeader},
@@ -111,12 +111,37 @@ impl LeafReportBuilder {
     }
 }
 
+/// The leaves that have sent their whole report. No hold need await them: a damaged leaf may be unable to tell whether the
+/// restore has lost its log.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct StagedLeaves {
+    restore_id: RestoreId,
+    pub devices: BTreeSet<DeviceId>,
+}
+
+impl SystemValue for StagedLeaves {}
+
+impl StagedLeaves {
+    const KEY: &str = SystemKey::StagedLeaves.get_key();
+
+    /// Returns those of the last restore.
+    pub fn load(view: &mut dyn ItemView) -> Result<Self> {
+        let (restore_id, stored) = (get_restore_id(view)?, system::read_value(view, Self::KEY, Self::max)?);
+        Ok(stored.filter(|stored| stored.restore_id == restore_id).unwrap_or(Self { restore_id, ..Self::default() }))
+    }
+
+    pub fn add_device(transaction: &mut dyn Transaction, device: DeviceId) -> Result<()> {
+        let mut staged = Self::load(transaction)?;
+        if staged.devices.insert(device) { system::write_value(transaction, Self::KEY, &staged) } else { Ok(()) }
+    }
+}
+
 /// Returns the devices that must report before the staged writes are appended, because those may depend on theirs.
 pub fn list_leaf_blockers(view: &mut dyn ItemView) -> Result<Vec<DeviceId>> {
     // These have uploaded all that they still have.
-    let (state, incomplete) = (get_state(view)?, list_incomplete_reports(view)?);
-    let mut devices = state.list_awaited_devices();
-    devices.retain(|device| !incomplete.contains(device) && !state.has_staged_report(*device));
+    let (incomplete, staged) = (list_incomplete_reports(view)?, StagedLeaves::load(view)?);
+    let mut devices = get_state(view)?.list_awaited_devices();
+    devices.retain(|device| !incomplete.contains(device) && !staged.devices.contains(device));
     Ok(devices)
 }
 

@@ -30,7 +30,9 @@ pub use self::{
     copied::{find_copies, find_late_copies, record_copy},
     incomplete::{list_incomplete_reports, record_incomplete_report},
     last_change::LastChange,
-    leaf_reports::{LeafReportBuilder, LeafReportPart, StagedWritesRequest, SupersededWrites, list_leaf_blockers},
+    leaf_reports::{
+        LeafReportBuilder, LeafReportPart, StagedLeaves, StagedWritesRequest, SupersededWrites, list_leaf_blockers,
+    },
     repaired::FormerKnowledge,
     reuploads::Reuploads,
     rule_history::{RuleMarkers, RuleOrigins},

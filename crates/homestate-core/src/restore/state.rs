@@ -47,10 +47,8 @@ enum MissingReport {
     Awaited,
     /// The operator ended the hold without it. The store still reports when it returns.
     Overridden,
-    /// As `Awaited`. A leaf first sends its lost writes, which the authority stages.
+    /// As `Awaited`. A leaf reports after the full replicas, whose writes its own may depend on.
     AwaitedLeaf,
-    /// As `AwaitedLeaf`, after that. The leaf has yet to reload, and to upload its decisions.
-    StagedLeaf,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,8 +88,6 @@ pub enum Input {
     Enrollment(DeviceId),
     /// The device has turned out to be a leaf. The log may lack its enrollment.
     Leaf(DeviceId),
-    /// The leaf's lost writes are staged.
-    LeafReport(DeviceId),
     Removal,
     Override,
 }
@@ -129,12 +125,6 @@ impl RestoreState {
                     self.missing_reports.insert(StoreId { device, holder: None }, MissingReport::AwaitedLeaf);
                 }
             }
-            Input::LeafReport(device) => {
-                let report = self.missing_reports.get_mut(&StoreId { device, holder: None });
-                if let Some(report @ MissingReport::AwaitedLeaf) = report {
-                    *report = MissingReport::StagedLeaf;
-                }
-            }
             Input::Override => self.missing_reports.values_mut().for_each(|report| *report = MissingReport::Overridden),
             Input::Report { .. } | Input::Upload | Input::Removal => {}
         }
@@ -162,12 +152,7 @@ impl RestoreState {
     }
 
     pub fn awaits_leaf(&self, device: DeviceId) -> bool {
-        let report = self.missing_reports.get(&StoreId { device, holder: None });
-        matches!(report, Some(MissingReport::AwaitedLeaf | MissingReport::StagedLeaf))
-    }
-
-    pub fn has_staged_report(&self, device: DeviceId) -> bool {
-        self.missing_reports.get(&StoreId { device, holder: None }) == Some(&MissingReport::StagedLeaf)
+        self.missing_reports.get(&StoreId { device, holder: None }) == Some(&MissingReport::AwaitedLeaf)
     }
 
     /// Converts the restore hold of format version 1, which awaited devices and had no generation.

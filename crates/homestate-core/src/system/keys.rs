@@ -201,6 +201,8 @@ declare_system_keys! {
     IncompleteReport = "incomplete", Both, Household, ByValue;
     /// What a repaired store had seen before its rebuild.
     FormerKnowledge = "former-knowledge", Both, Household, ByValue;
+    /// The leaves whose reports the authority has staged since the last restore.
+    StagedLeaves = "staged-leaves", Authority, Household, ByValue;
     /// A damaged store's request for the staged writes of leaves.
     StagedWritesRequest = "staged-request", Both, Household, First;
     /// The writes that a rewound store had downloaded.

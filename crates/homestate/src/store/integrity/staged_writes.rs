@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use homestate_core::{
     DeviceId, Position,
     leaf::PrefixSet,
-    restore::{self, LeafReportBuilder, StagedWritesRequest, SupersededWrites},
+    restore::{self, LeafReportBuilder, StagedLeaves, StagedWritesRequest, SupersededWrites},
 };
 
 use super::{
@@ -67,11 +67,15 @@ fn build_request(
     transaction: &mut StoreTransaction<'_>,
     arrivals: &Arrivals,
 ) -> Result<(StagedWritesRequest, Option<StagedWritesRequest>)> {
-    let (state, device) = (restore::get_state(transaction)?, transaction.store.get_principal().device);
-    let leaves = state.list_awaited_devices().into_iter().filter(|device| state.has_staged_report(*device)).collect();
+    let (restore_id, device) = (restore::get_restore_id(transaction)?, transaction.store.get_principal().device);
+    // A leaf that nothing blocks synchronizes as any device, and may have written since its report.
+    let leaves = match restore::list_leaf_blockers(transaction)?.is_empty() {
+        true => BTreeSet::new(),
+        false => StagedLeaves::load(transaction)?.devices,
+    };
     let (mut seen, held) = (arrivals.known.clone(), read_sequences(transaction, arrivals.known.iter())?);
     seen.retain(|last| !held.contains(last));
-    let request = StagedWritesRequest { restore_id: state.id, leaves, seen, is_answered: false };
+    let request = StagedWritesRequest { restore_id, leaves, seen, is_answered: false };
     Ok((request, StagedWritesRequest::load(transaction, device)?))
 }
 

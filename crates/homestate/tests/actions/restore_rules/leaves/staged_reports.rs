@@ -1,6 +1,6 @@
 //! The lost writes of leaves, which may depend on each other's and on those of a damaged store.
 
-use homestate_core::memory_log::MemoryLog;
+use homestate_core::{log::Replica, memory_log::MemoryLog};
 
 use super::{
     super::damaged_stores::{build_value, damage_text, damage_values, try_sync},
@@ -138,6 +138,29 @@ fn damaged_store_with_only_unsent_writes_gets_a_leafs_staged_write() {
         damage_values(&mut world, PHONE, &["rule/photo"]);
         restore_backup(&mut world, backup);
         assert_causal_recovery(&mut world, order, &chain);
+    }
+}
+
+#[test]
+fn damaged_store_gets_the_write_of_a_diverged_leaf_that_no_hold_awaits() {
+    let mut world = create_archived_world();
+    world.get_store(WATCH).put("rule/photo", build_value("rule/photo")).unwrap();
+    // The archive is behind, so the watch gets no confirmation.
+    [WATCH, PHONE].into_iter().for_each(|index| _ = try_sync(&mut world, index));
+    world.get_store(PHONE).put("rule/seat", build_value("rule/seat")).unwrap();
+    world.sync(PHONE);
+    damage_values(&mut world, PHONE, &["rule/photo"]);
+    // A repair does this if damage has destroyed the leaf's cursor.
+    world.get_store(WATCH).write(|transaction| Ok(transaction.rewind(1)?)).unwrap();
+    world.restore();
+    world.authority.set_archive_progress(restore::ArchiveProgress::Through(u64::MAX));
+    [LAPTOP, PHONE, WATCH].repeat(5).into_iter().for_each(|index| run_session(&mut world, index));
+    assert_eq!(restore::get_awaited_devices(&mut world.log).unwrap(), None);
+    for (index, key) in (0..3).flat_map(|index| [(index, "rule/photo"), (index, "rule/seat")]) {
+        assert!(
+            world.get_store(index).get(key).unwrap().item.iter_values().eq([&build_value(key)]),
+            "{key} on {index}"
+        );
     }
 }
 

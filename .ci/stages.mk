@@ -1,14 +1,14 @@
 # The stages of .ci/run and what each needs. Make starts them in the order of `all`, so the longest chain comes first.
-STAGES := build install releases test known-bugs audit arm mobile bindings swift typescript http console clippy release-build fleet s3 deploy benchmarks lint
+STAGES := build install releases test known-bugs audit arm windows mobile bindings swift typescript http console clippy release-build fleet s3 deploy benchmarks lint
 .PHONY: all $(STAGES)
 all: $(STAGES)
 
 test known-bugs audit bindings swift typescript http console fleet s3 deploy: build
-known-bugs audit arm mobile bindings swift typescript http console s3 deploy lint: install
+known-bugs audit arm windows mobile bindings swift typescript http console s3 deploy lint: install
 # The scripts need the released programs, and the wheel that `bindings` installs.
 known-bugs: releases bindings
 # Its machines follow a schedule by the wall clock, so it must not compete with a compiler.
-fleet: releases arm mobile bindings swift clippy release-build benchmarks
+fleet: releases arm windows mobile bindings swift clippy release-build benchmarks
 
 $(STAGES):
 	@bash .ci/stage $@

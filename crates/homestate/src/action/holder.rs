@@ -608,7 +608,7 @@ impl Holder {
 /// A store of an earlier release has recorded no file, and sends its held actions as that release would.
 fn update_database_identity(transaction: &StoreTransaction<'_>) -> Result<bool> {
     let Some(directory) = transaction.get_store().get_directory() else { return Ok(false) };
-    let identity = FileIdentity::from_metadata(&directory.join("store.sqlite").metadata()?);
+    let identity = FileIdentity::read_from_path(&directory.join("store.sqlite"))?;
     let previous: Option<FileIdentity> = transaction.read_document(IDENTITY_DOCUMENT_NAME)?;
     if previous != Some(identity) {
         transaction.write_document(IDENTITY_DOCUMENT_NAME, &identity)?;

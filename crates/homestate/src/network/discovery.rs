@@ -138,6 +138,8 @@ mod tests {
         for (ip, expected) in [("fe80::1", "[fe80::1%3]:7400"), ("fd00::1", "[fd00::1]:7400")] {
             let (ip, netmask) = (ip.parse().unwrap(), "ffff:ffff:ffff:ffff::".parse().unwrap());
             let interface = Interface {
+                #[cfg(windows)]
+                adapter_name: String::new(),
                 name: "wlan0".to_owned(),
                 addr: IfAddr::V6(Ifv6Addr { ip, netmask, prefixlen: 64, broadcast: None }),
                 index: Some(3),

@@ -4,25 +4,32 @@
 //! | Module | Provides | For |
 //! |---|---|---|
 //! | `unix` | Files, locks and clocks | Linux, Android and Apple's systems |
-//! | `native` | Tasks on Tokio's threads, and TCP | Any system that has threads and sockets |
+//! | `windows` | The same | Windows |
+//! | `native` | The wall clock, tasks on Tokio's threads, and TCP | Any system that has threads and sockets |
 
 mod native;
 #[cfg(unix)]
 mod unix;
+#[cfg(windows)]
+mod windows;
 
-#[cfg(not(unix))]
-compile_error!("homestate has files, locks and clocks only for Unix; see src/platform");
+#[cfg(not(any(unix, windows)))]
+compile_error!("homestate has files, locks and clocks only for Unix and Windows; see src/platform");
 
 pub use self::native::transport::{ProxyDialer, TcpDialer};
-pub(crate) use self::native::{tasks::*, transport::Listener};
+pub(crate) use self::native::{clock::*, tasks::*, transport::Listener};
 #[cfg(unix)]
 pub(crate) use self::unix::{clock::*, files::*, lock_file::LockFile};
+#[cfg(windows)]
+pub(crate) use self::windows::{clock::*, files::*, lock_file::LockFile};
 
 #[cfg(test)]
 mod tests {
     use std::{fs, path::Path};
 
-    const PLATFORM_NAMES: [&str; 12] = [
+    const PLATFORM_NAMES: [&str; 14] = [
+        "os::windows",
+        "windows_sys",
         "os::unix",
         "os::fd",
         "rustix",

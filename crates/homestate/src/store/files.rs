@@ -93,7 +93,7 @@ impl Files {
             return Err(Error::NotJoined { directory: directory.to_owned() });
         }
         let files = Self::lock(directory, options)?;
-        let has_no_free_inode = || FreeSpace::read_for_path(directory).is_ok_and(|space| !space.has_inode);
+        let has_no_free_inode = || FreeSpace::read_for_directory(directory).is_ok_and(|space| !space.has_inode);
         let connection = match files.open_store() {
             Err(_) if has_no_free_inode() && files.monitor.remove_copy() => files.open_store(),
             result => result,

@@ -35,7 +35,7 @@ impl Default for Spill {
 
 /// Returns how many bytes a file in `directory` may take.
 pub(super) fn get_file_capacity(directory: &Path) -> usize {
-    let free_bytes = FreeSpace::read_for_path(directory).map_or(0, |space| space.byte_count);
+    let free_bytes = FreeSpace::read_for_directory(directory).map_or(0, |space| space.byte_count);
     usize::try_from(free_bytes / FREE_SPACE_DIVISOR).unwrap_or(usize::MAX)
 }
 
@@ -100,7 +100,9 @@ mod tests {
                 [2, 1, 0, 3].map(|index| spill.read_entry(index)),
                 [Some("window".into()), Some("".into()), None, None]
             );
-            assert_eq!(directory.path().read_dir().unwrap().count(), 0);
+            // Windows removes the name only when the handle closes, also in a killed process.
+            assert_eq!(directory.path().read_dir().unwrap().count(), usize::from(cfg!(windows)));
         }
+        assert_eq!(directory.path().read_dir().unwrap().count(), 0);
     }
 }

@@ -2,7 +2,6 @@
 
 use std::{
     fs,
-    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -34,7 +33,8 @@ fn create_store_with_guard_file(directory: &Path) -> (Store, Options, PathBuf) {
 
 /// Each write renames the file.
 fn find_guard_file(holder_directory: &Path) -> PathBuf {
-    fs::read_dir(holder_directory).unwrap().next().unwrap().unwrap().path()
+    // A number sorts before the name of a lock.
+    fs::read_dir(holder_directory).unwrap().map(|entry| entry.unwrap().path()).min().unwrap()
 }
 
 #[test]
@@ -50,7 +50,7 @@ fn write_that_is_torn_in_both_copies_keeps_the_share() {
         let mut offsets: Vec<_> = (0..4).map(|index| index * RECORD_STRIDE).collect();
         offsets.retain(|&offset| get_header(&previous, offset) != get_header(&written, offset));
         assert_eq!(offsets.len(), 2);
-        offsets.into_iter().for_each(|offset| file.write_all_at(&[0xff; 2], offset as u64 + 9).unwrap());
+        offsets.into_iter().for_each(|offset| crate::overwrite_bytes(&file, &[0xff; 2], offset as u64 + 9));
         store = store.copy_to_memory(&options).unwrap();
         let (share, problem) =
             (store.get_budget(BUDGET).unwrap().local_share, store.get_guard_status().unwrap().problem);
@@ -85,7 +85,7 @@ fn damaged_guard_never_lets_a_share_be_spent_twice() {
         let length = if flip_count == 0 { draw_offset(&mut random) } else { bytes.len() };
         let file = fs::File::create(find_guard_file(&holder_directory)).unwrap();
         for offset in (0..4).map(|index| index * RECORD_STRIDE) {
-            file.write_all_at(&bytes[offset..bytes.len().min(offset + RECORD_BYTES)], offset as u64).unwrap();
+            crate::overwrite_bytes(&file, &bytes[offset..bytes.len().min(offset + RECORD_BYTES)], offset as u64);
         }
         file.set_len(length as u64).unwrap();
         if seed % 100 == 4 {

@@ -40,3 +40,9 @@ mod summaries;
 mod version_1_retries;
 mod world;
 mod write_bases;
+
+fn overwrite_bytes(mut file: &std::fs::File, bytes: &[u8], offset: u64) {
+    use std::io::{Seek, SeekFrom, Write};
+    file.seek(SeekFrom::Start(offset)).unwrap();
+    file.write_all(bytes).unwrap();
+}

@@ -3,7 +3,6 @@
 use std::{
     fs::File,
     io,
-    os::unix::fs::FileExt,
     panic::{self, AssertUnwindSafe},
     path::Path,
     sync::Arc,
@@ -108,7 +107,7 @@ fn interrupted_spend_is_uploaded_without_its_guard_only_with_accept_loss() {
         crash_during_spend(&mut world, &directory);
         if needs_repair {
             let database = File::options().write(true).open(directory.path().join("store.sqlite")).unwrap();
-            database.write_all_at(&[0xff; 512], 0).unwrap();
+            crate::overwrite_bytes(&database, &[0xff; 512], 0);
         }
         let new_guard = Arc::new(MemoryGuard::default());
         reopen_store(&mut world, &directory, new_guard.clone());

@@ -265,6 +265,8 @@ fn damage_to_the_wal_of_an_open_store_does_not_reach_the_database() {
     }
 }
 
+/// Windows does not let the test remove an open database.
+#[cfg(unix)]
 #[test]
 fn a_database_that_is_removed_while_open_is_damage_and_its_unsent_writes_are_uploaded() {
     let scenario = Scenario::build();

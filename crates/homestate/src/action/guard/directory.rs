@@ -36,15 +36,15 @@ impl GuardFile {
     pub fn open(directory: &Path, holder: HolderId) -> io::Result<Self> {
         let holder_directory = build_holder_directory(directory, holder);
         // The file moves from the first path to the second, so this order cannot miss it.
-        let unnumbered = open_optional(&directory.join(holder.to_string()), true)?;
-        let directory_lock = open_optional(&holder_directory, false)?;
+        let unnumbered = open_optional(&directory.join(holder.to_string()))?;
+        let directory_lock = accept_missing(LockFile::open_directory(&holder_directory))?;
         let mut number = None;
         if let Some(lock) = &directory_lock {
             lock.lock()?;
             number = find_highest_number(&holder_directory)?;
         }
         let file = match number {
-            Some(number) => open_optional(&holder_directory.join(number.to_string()), true)?,
+            Some(number) => open_optional(&holder_directory.join(number.to_string()))?,
             None => unnumbered,
         };
         let file = file.ok_or_else(platform::build_not_found_error)?;
@@ -99,8 +99,12 @@ pub(super) fn parse_holder(name: &str) -> Option<HolderId> {
     u64::from_str_radix(name, 16).ok().map(HolderId).filter(|holder| holder.to_string() == name)
 }
 
-fn open_optional(path: &Path, is_writable: bool) -> io::Result<Option<LockFile>> {
-    match LockFile::open(path, File::options().read(true).write(is_writable)) {
+fn open_optional(path: &Path) -> io::Result<Option<LockFile>> {
+    accept_missing(LockFile::open(path, File::options().read(true).write(true)))
+}
+
+fn accept_missing(result: io::Result<LockFile>) -> io::Result<Option<LockFile>> {
+    match result {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         result => result.map(Some),
     }

@@ -14,7 +14,7 @@ use super::{
     slots::{Contents, Slot, has_download_count, read_contents, read_download_count, write_download_count, write_slot},
     submission_log,
 };
-use crate::platform::{decode_path, get_file_id};
+use crate::platform::{decode_path, get_state_directory, read_path_id};
 
 /// One small file per holder. It records its store's path and its own identity, so that neither a copy of
 /// the store nor a copy of the file is mistaken for the original.
@@ -76,14 +76,13 @@ impl FileGuard {
     }
 }
 
-/// Returns `$XDG_STATE_HOME/homestate/guards` and `~/.local/state/homestate/guards`, where they are defined.
+/// Returns `homestate/guards` in `$XDG_STATE_HOME` and in the platform's state directory, where they are defined.
 fn list_default_directories() -> impl Iterator<Item = PathBuf> {
     let configured = std::env::var_os("XDG_STATE_HOME").filter(|path| !path.is_empty()).map(PathBuf::from);
     // A service manager or an MCP client sets the variable without a shell, which would expand `~`.
     let expand_tilde = |path: &Path| Some(std::env::home_dir()?.join(path.strip_prefix("~").ok()?));
     let configured = configured.map(|path| expand_tilde(&path).unwrap_or(path));
-    let home = std::env::home_dir().map(|home| home.join(".local/state"));
-    configured.into_iter().chain(home).map(|directory| directory.join("homestate/guards"))
+    configured.into_iter().chain(get_state_directory()).map(|directory| directory.join("homestate/guards"))
 }
 
 /// Durably stores the generation after `previous`. A new file gets both slots, so that a missing one is damage.
@@ -95,7 +94,7 @@ fn write_state(
     download_count: Option<u64>,
 ) -> io::Result<()> {
     file.increment_number()?;
-    let (file, identity) = (&**file, Some(FileIdentity::from_metadata(&file.metadata()?)));
+    let (file, identity) = (&**file, Some(FileIdentity::read_from_file(file)?));
     let mut slot = Slot { generation: previous.map_or(1, |slot| slot.generation + 1), directory, state, identity };
     write_slot(file, &slot)?;
     if previous.is_none() {
@@ -114,11 +113,6 @@ fn encode_directory(directory: Option<&Path>) -> io::Result<Option<Vec<u8>>> {
     directory.map(|path| Ok(path.canonicalize()?.into_os_string().into_encoded_bytes())).transpose()
 }
 
-/// Returns the device and inode numbers of `path`.
-fn get_inode(path: &Path) -> Option<(u64, u64)> {
-    path.metadata().ok().map(|metadata| get_file_id(&metadata))
-}
-
 fn accept_missing_file(error: io::Error) -> io::Result<Option<GuardState>> {
     if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) { Ok(None) } else { Err(error) }
 }
@@ -128,13 +122,14 @@ impl RollbackGuard for FileGuard {
         let (path, directory) = (directory, encode_directory(directory)?);
         let result = self.access_file(holder, false, |file, Contents { slot, is_damaged }| match slot {
             Some(Slot { identity: Some(identity), .. })
-                if !identity.is_same_file(FileIdentity::from_metadata(&file.metadata()?)) =>
+                if !identity.is_same_file(FileIdentity::read_from_file(file)?) =>
             {
                 Ok(None)
             }
             Some(slot) if slot.directory != directory => {
                 let owner = slot.directory.as_deref().map(decode_path);
-                let is_other_store = |owner: &Path| owner.exists() && get_inode(owner) != path.and_then(get_inode);
+                let read_id = |path: &Path| read_path_id(path).ok();
+                let is_other_store = |owner: &Path| owner.exists() && read_id(owner) != path.and_then(read_id);
                 if is_damaged || owner.as_deref().is_none_or(is_other_store) {
                     return Ok(None);
                 }
@@ -206,7 +201,10 @@ impl RollbackGuard for FileGuard {
     }
 
     fn append_submission(&self, holder: HolderId, entry: &[u8]) -> io::Result<()> {
-        self.access_file(holder, false, |file, _| submission_log::append_entry(file, entry))
+        self.access_file(holder, false, |file, _| {
+            submission_log::check_free_space(&self.get_directory()?)?;
+            submission_log::append_entry(file, entry)
+        })
     }
 
     fn load_submissions(&self, holder: HolderId) -> io::Result<Vec<Vec<u8>>> {
@@ -220,21 +218,20 @@ impl RollbackGuard for FileGuard {
 
 #[cfg(test)]
 mod tests {
-    use std::{
-        fs::{self, File},
-        os::unix::fs::FileExt,
-    };
+    use std::fs::{self, File};
 
     use super::{
         super::slots::{COPY_OFFSETS, DOWNLOAD_COUNT_OFFSETS},
         *,
     };
+    use crate::platform::FileExt;
 
     const HOLDER: HolderId = HolderId(7);
 
     fn open_file(directory: &Path) -> File {
-        let entry = fs::read_dir(build_holder_directory(directory, HOLDER)).unwrap().next().unwrap();
-        File::options().write(true).open(entry.unwrap().path()).unwrap()
+        let paths = fs::read_dir(build_holder_directory(directory, HOLDER)).unwrap().map(|entry| entry.unwrap().path());
+        // A number sorts before the name of a lock.
+        File::options().write(true).open(paths.min().unwrap()).unwrap()
     }
 
     fn build_state(sequence: u64) -> GuardState {
@@ -291,6 +288,7 @@ mod tests {
         assert!(error.to_string().contains("a copy of this store is in use"), "{error}");
     }
 
+    #[cfg(unix)]
     #[test]
     fn moved_store_retains_its_guard_when_a_link_replaces_it() {
         let root = tempfile::tempdir().unwrap();

@@ -67,11 +67,14 @@ pub(super) fn retain_entries(file: &File, is_kept: &dyn Fn(&[u8]) -> bool) -> io
     file.sync_all()
 }
 
+/// Fails unless the volume of `directory` has space for an entry.
+pub(super) fn check_free_space(directory: &std::path::Path) -> io::Result<()> {
+    let has_space = FreeSpace::read_for_directory(directory)?.byte_count >= MIN_FREE_BYTES;
+    if has_space { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) }
+}
+
 /// The next write of a slot syncs the file.
 pub(super) fn append_entry(file: &File, entry: &[u8]) -> io::Result<()> {
-    if FreeSpace::read_for_file(file)?.byte_count < MIN_FREE_BYTES {
-        return Err(io::ErrorKind::StorageFull.into());
-    }
     let (mut offset, mut log) = (file.metadata()?.len().max(START_OFFSET), Vec::new());
     if offset - START_OFFSET > MAX_LOG_BYTES as u64 {
         (offset, log) = (START_OFFSET, read_log(file)?);

@@ -1,4 +1,5 @@
-//! Tasks and transports on a system that has threads and sockets.
+//! The wall clock, tasks and transports on a system that has threads and sockets.
 
+pub mod clock;
 pub mod tasks;
 pub mod transport;

@@ -1,13 +1,4 @@
-//! The wall clock, the time since the boot, and the boot's id.
-
-use std::time::{SystemTime, UNIX_EPOCH};
-
-pub fn read_wall_time_ms() -> i64 {
-    match SystemTime::now().duration_since(UNIX_EPOCH) {
-        Ok(elapsed) => elapsed.as_millis() as i64,
-        Err(error) => -(error.duration().as_millis() as i64),
-    }
-}
+//! The time since the boot, and the boot's id.
 
 /// It includes the time of a suspend.
 pub fn read_uptime_ms() -> u64 {

@@ -11,9 +11,10 @@ use std::{
         fs::{DirBuilderExt, MetadataExt, OpenOptionsExt},
     },
     path::{Path, PathBuf},
+    time::SystemTime,
 };
 
-use rustix::{fs::StatVfs, io::Errno};
+use rustix::io::Errno;
 
 /// SQLite's VFS for a database that one process has locked. It keeps the WAL index on the heap.
 pub const SQLITE_VFS_NAME: &CStr = c"unix-excl";
@@ -50,9 +51,23 @@ pub fn set_no_backup_flag(_path: &Path) -> io::Result<()> {
     Ok(())
 }
 
+/// Returns the user's directory for state that belongs to this machine.
+pub fn get_state_directory() -> Option<PathBuf> {
+    std::env::home_dir().map(|home| home.join(".local/state"))
+}
+
 /// Returns the numbers of the file's volume and of the file on it.
-pub fn get_file_id(metadata: &Metadata) -> (u64, u64) {
-    (metadata.dev(), metadata.ino())
+pub fn read_file_id(file: &File) -> io::Result<(u64, u64)> {
+    file.metadata().map(|metadata| (metadata.dev(), metadata.ino()))
+}
+
+/// As [`read_file_id`], also for a directory.
+pub fn read_path_id(path: &Path) -> io::Result<(u64, u64)> {
+    path.metadata().map(|metadata| (metadata.dev(), metadata.ino()))
+}
+
+pub fn get_birth_time(metadata: &Metadata) -> Option<SystemTime> {
+    metadata.created().ok()
 }
 
 /// Takes a result of [`OsStr::as_encoded_bytes`], which may be damaged.
@@ -67,19 +82,12 @@ pub struct FreeSpace {
 }
 
 impl FreeSpace {
-    pub fn read_for_path(path: &Path) -> io::Result<Self> {
-        Ok(Self::from_status(&rustix::fs::statvfs(path)?))
-    }
-
-    pub fn read_for_file(file: &File) -> io::Result<Self> {
-        Ok(Self::from_status(&rustix::fs::fstatvfs(file)?))
-    }
-
-    fn from_status(status: &StatVfs) -> Self {
-        Self {
+    pub fn read_for_directory(path: &Path) -> io::Result<Self> {
+        let status = rustix::fs::statvfs(path)?;
+        Ok(Self {
             byte_count: status.f_bavail.saturating_mul(status.f_frsize),
             has_inode: status.f_files == 0 || status.f_favail > 0,
-        }
+        })
     }
 }
 

@@ -75,6 +75,11 @@ impl LockFile {
         Ok(Self(file))
     }
 
+    /// Opens the lock of the existing directory at `path`, without locking it.
+    pub fn open_directory(path: &Path) -> io::Result<Self> {
+        Self::open(path, File::options().read(true))
+    }
+
     /// Replaces [`File::lock`], which is unsupported on Android.
     pub fn lock(&self) -> io::Result<()> {
         Ok(retry_on_intr(|| flock(&self.0, FlockOperation::LockExclusive))?)

@@ -156,7 +156,9 @@ impl Monitor {
             return;
         }
         // A killed process may not have synced its last commit.
-        let result = end.filter(|_| self.is_sync_enabled()).map_or(Ok(()), |_| File::open(wal_path)?.sync_data());
+        let result = end
+            .filter(|_| self.is_sync_enabled())
+            .map_or(Ok(()), |_| File::options().write(true).open(wal_path)?.sync_data());
         let status = end.map_or(WalStatus::Obsolete, WalStatus::Required);
         if let Err(error) = result.and_then(|()| self.store_record(&mut commits, Some(witness), status)) {
             tracing::debug!(%error, "the witness in {LOCK_FILE} stays behind the database");

@@ -367,9 +367,10 @@ pub(super) fn salvage_image(
 
 /// Replaces the closed, damaged database in `directory` with what can be salvaged from it.
 pub fn rebuild_files(directory: &Path, monitor: &Monitor, confirmed_writes: ConfirmedWrites) -> Result<()> {
-    let database = open_existing(&directory.join(files::DATABASE_FILE))?;
-    let image = Image::load(database.as_ref(), &directory.join(files::WAL_FILE), monitor)?;
     files::replace_database(directory, monitor, |path| {
+        // Both files close before the replacement, because Windows may refuse to replace an open file.
+        let database = open_existing(&directory.join(files::DATABASE_FILE))?;
+        let image = Image::load(database.as_ref(), &directory.join(files::WAL_FILE), monitor)?;
         let target = super::vfs::open_unchecked(path)?;
         super::vfs::reserve_checksum_bytes(&target);
         database::configure_connection(&target, files::BULK_CACHE_KIB)?;

@@ -4,7 +4,6 @@ use std::{
     cell::RefCell,
     fs::{self, File},
     ops::Range,
-    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -24,6 +23,7 @@ use crate::{
     DeviceId, Error, Exchange, Options, Principal, Role, Store,
     action::MemoryGuard,
     network::Enrollment,
+    platform::{FileExt, read_file_id, read_path_id},
     store::{
         files::{DATABASE_FILE, WAL_FILE},
         integrity::spare::SPARE_FILE,
@@ -51,7 +51,7 @@ thread_local! {
 pub(super) fn consume_fault(file: &File, offset: u64, length: usize) -> bool {
     READ_FAULT.with_borrow_mut(|fault| {
         let Some(fault) = fault.as_mut().filter(|fault| fault.remaining_count > 0) else { return false };
-        let is_affected = file.metadata().unwrap().ino() == fault.inode && fault.covers_range(offset, length);
+        let is_affected = read_file_id(file).unwrap().1 == fault.inode && fault.covers_range(offset, length);
         fault.remaining_count -= usize::from(is_affected);
         is_affected
     })
@@ -63,14 +63,14 @@ pub(in crate::store::integrity) fn consume_database_fault(offset: u64, length: u
     BAD_SECTOR_PATH.with_borrow(|path| {
         READ_FAULT.with_borrow(|fault| {
             path.as_ref().zip(fault.as_ref()).is_some_and(|(path, fault)| {
-                path.metadata().unwrap().ino() == fault.inode && fault.covers_range(offset, length)
+                read_path_id(path).unwrap().1 == fault.inode && fault.covers_range(offset, length)
             })
         })
     })
 }
 
 fn inject_fault(path: &Path, offsets: Range<u64>, remaining_count: usize) {
-    READ_FAULT.set(Some(ReadFault { inode: path.metadata().unwrap().ino(), offsets, remaining_count }));
+    READ_FAULT.set(Some(ReadFault { inode: read_path_id(&path).unwrap().1, offsets, remaining_count }));
 }
 
 /// Returns the files as a kill leaves them, with `note` in the database and `rule` in the WAL.
@@ -169,10 +169,12 @@ fn an_unreadable_identity_file_is_written_again_and_prevents_no_rebuild() {
         if is_wal_lost {
             fs::remove_file(directory.path().join(WAL_FILE)).unwrap();
         }
-        let unreadable_file = File::open(&path).unwrap();
+        // The link keeps the file's id in use.
+        let unreadable_path = directory.path().join("unreadable");
+        fs::hard_link(&path, &unreadable_path).unwrap();
         inject_fault(&path, 0..u64::MAX, usize::MAX);
         assert_eq!(Store::open(&directory, &options).unwrap().is_repairing(), is_wal_lost);
-        assert_ne!(path.metadata().unwrap().ino(), unreadable_file.metadata().unwrap().ino());
+        assert_ne!(read_path_id(&path).unwrap().1, read_path_id(&unreadable_path).unwrap().1);
     }
 }
 

@@ -87,6 +87,8 @@ fn a_rebuilt_store_exports_its_intact_items_once_its_repair_is_refused() {
     }
 }
 
+/// Windows does not let the test rename an open database.
+#[cfg(unix)]
 #[test]
 fn a_store_that_a_failed_rebuild_left_closed_opens_again() {
     let (directory, store) = create_damaged_store();

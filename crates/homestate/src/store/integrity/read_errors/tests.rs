@@ -70,7 +70,7 @@ pub(in crate::store::integrity) fn consume_database_fault(offset: u64, length: u
 }
 
 fn inject_fault(path: &Path, offsets: Range<u64>, remaining_count: usize) {
-    READ_FAULT.set(Some(ReadFault { inode: read_path_id(&path).unwrap().1, offsets, remaining_count }));
+    READ_FAULT.set(Some(ReadFault { inode: read_path_id(path).unwrap().1, offsets, remaining_count }));
 }
 
 /// Returns the files as a kill leaves them, with `note` in the database and `rule` in the WAL.

@@ -97,7 +97,7 @@ pub(super) fn advance_actions(step: &mut Step<'_, '_>, entries: &mut Vec<Entry>)
     step.output.needs_session |=
         !is_reuploading(step.transaction) && synced_position::answer_request(step.transaction, step.principal.device)?;
     step.transaction.end_local_transaction()?;
-    step.watches.record_possible_loss(step.transaction, step.holder)?;
+    step.watches.record_possible_loss(step.transaction, step.holder, step.now)?;
     // The recovered watches have positions of this log, so a rewind is applied first.
     mark_contested_actions(step, entries)?;
     if recover_watches(step, entries)? { mark_contested_actions(step, entries) } else { Ok(()) }

@@ -30,17 +30,20 @@ impl Reporter {
             return Ok(None);
         };
         // A restored store has yet to merge the counters of its guard.
-        let is_incomplete =
-            step.holder.is_restored || step.transaction.read_document(DATA_LOSS_DOCUMENT)? == Some(true);
+        let is_incomplete = step.holder.is_restored || has_lost_data(step.transaction)?;
         Ok((!is_incomplete && self.reported_id.replace(id) != Some(id))
             .then_some(restore::Request::Report { id, holder }))
     }
 }
 
+/// Reports whether the store has lost data, to damage or to a restore, that no sync has replaced.
+pub(super) fn has_lost_data(transaction: &StoreTransaction<'_>) -> Result<bool> {
+    Ok(transaction.read_document(DATA_LOSS_DOCUMENT)? == Some(true))
+}
+
 /// Call it once after a repair, which puts the store behind its guard even if it has lost nothing.
-pub(super) fn record_salvage(transaction: &StoreTransaction<'_>, has_lost_data: bool) -> Result<()> {
-    let has_lost_data = has_lost_data || transaction.read_document(DATA_LOSS_DOCUMENT)? == Some(true);
-    transaction.write_document(DATA_LOSS_DOCUMENT, &has_lost_data)
+pub(super) fn record_salvage(transaction: &StoreTransaction<'_>, has_loss: bool) -> Result<()> {
+    transaction.write_document(DATA_LOSS_DOCUMENT, &(has_loss || has_lost_data(transaction)?))
 }
 
 pub(super) fn record_data_loss(transaction: &StoreTransaction<'_>) -> Result<()> {

@@ -26,7 +26,7 @@ use crate::{
         entry::LocalTime,
         holder::Holder,
         own_actors::{ACTOR_PREFIX, recover_own_actors},
-        watch_index::{WATCH_PREFIX, Watch, WatchKind, find_watch, list_watches},
+        watch_index::{Watch, WatchKind, find_watch, list_watches},
     },
     store::integrity::completion::{read_losses, update_document},
 };
@@ -74,27 +74,33 @@ fn build_universal_reads() -> [Read; 2] {
 
 impl Watches {
     /// Call it in each step that follows a sync, before the check of the received writes.
-    pub fn record_possible_loss(&mut self, transaction: &mut StoreTransaction<'_>, holder: &Holder) -> Result<()> {
+    pub fn record_possible_loss(
+        &mut self,
+        transaction: &mut StoreTransaction<'_>,
+        holder: &Holder,
+        now: LocalTime,
+    ) -> Result<()> {
         let position = self.loaded_position.take().filter(|_| holder.is_restored || holder.is_salvaged);
         let Some(mut position) = position else { return Ok(()) };
         let losses = read_losses(transaction)?;
-        let may_have_lost = |prefix| {
-            holder.is_salvaged && (losses.is_incomplete || losses.records.iter().any(|name| name.starts_with(prefix)))
-        };
-        if may_have_lost(ACTOR_PREFIX) {
+        if holder.is_salvaged
+            && (losses.is_incomplete || losses.records.iter().any(|name| name.starts_with(ACTOR_PREFIX)))
+        {
             recover_own_actors(transaction, 0)?;
         }
-        if may_have_lost(WATCH_PREFIX) {
+        // The repair's download has moved the cursor beyond the commits that the damage, or a restore before it, has lost.
+        if holder.is_salvaged && (self.has_lost_data || !losses.is_empty()) {
             let device = transaction.get_store().get_principal().device;
             position = get_synced_position(transaction, device)?;
         }
-        transaction.delete_document(SEARCH_DOCUMENT)?;
-        let recorded = read_unwatched_position(transaction)?;
-        update_document(
-            transaction,
-            UNWATCHED_POSITION_DOCUMENT,
-            &recorded.map_or(position, |known| known.min(position)),
-        )
+        if read_unwatched_position(transaction)?.is_none_or(|recorded| position < recorded) {
+            transaction.delete_document(SEARCH_DOCUMENT)?;
+            return transaction.write_document(UNWATCHED_POSITION_DOCUMENT, &position);
+        }
+        // A new search would watch again the commits whose watches have ended since an earlier loss.
+        let Some(search) = transaction.read_document::<Search>(SEARCH_DOCUMENT)? else { return Ok(()) };
+        transaction
+            .write_document(SEARCH_DOCUMENT, &Search { position: search.position.min(position), started_at: now })
     }
 
     /// Adds the watches that the guard's log has brought back.
@@ -103,6 +109,10 @@ impl Watches {
         let Some(oldest) = watches.first() else { return Ok(()) };
         watches.iter().try_for_each(|watch| self.insert_watch(transaction, watch))?;
         self.index.sort_local_watches(transaction)?;
+        // The backup of a leaf may lack a subscription that it had at the commit.
+        if transaction.get_store().is_leaf() {
+            super::record_unsubscription(transaction)?;
+        }
         recover_own_actors(transaction, oldest.position)?;
         self.checked_unpositioned = VersionVector::default();
         self.save_position(transaction, true)

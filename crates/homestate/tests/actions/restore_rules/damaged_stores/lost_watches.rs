@@ -18,6 +18,42 @@ fn concurrent_write_contests_a_commit_whose_watch_has_lost_its_index_entry() {
     }
 }
 
+#[test]
+fn store_that_is_restored_without_its_guard_and_then_damaged_watches_its_lost_commit() {
+    for kind in ["timer", "book"] {
+        let mut world = ArchivedWorld::new(World::create());
+        world.authority.set_archive_progress(ArchiveProgress::Through(u64::MAX));
+        let restored = world.copy_device(PHONE);
+        world.get_store(LAPTOP).put("rule/red-eye", "no").unwrap();
+        let action = build_reading_action(&world, kind);
+        assert_committed(&world.submit_and_sync(PHONE, action));
+        world.damage_device(restored, |_| {});
+        [LAPTOP, restored, restored].into_iter().for_each(|index| world.sync(index));
+        assert_eq!(world.get_status(restored, "trip").contested_cause, Some(ContestedCause::Unverifiable), "{kind}");
+    }
+}
+
+#[test]
+fn second_repair_does_not_resume_a_watch_that_has_ended() {
+    let mut world = ArchivedWorld::new(World::create());
+    world.authority.set_archive_progress(ArchiveProgress::Through(u64::MAX));
+    world.damage_device(PHONE, |_| {});
+    (0..2).for_each(|_| world.sync(PHONE));
+    world.get_store(LAPTOP).put("unrelated", "concurrent").unwrap();
+    let action = build_reading_action(&world, "book");
+    assert_committed(&world.submit_and_sync(PHONE, action));
+    world.advance_time(4 * DAY_MS);
+    let action =
+        Action { reads: vec![world.get_store(LAPTOP).get("other").unwrap().token], ..Action::new("ask", "book") };
+    assert_committed(&world.submit_and_sync(LAPTOP, action));
+    world.sync(PHONE);
+    world.damage_device(PHONE, |_| {});
+    // The laptop's watch asks for the positions of all devices, which end the phone's watch too.
+    world.advance_time(8 * DAY_MS);
+    [LAPTOP, WATCH, LAPTOP, PHONE, PHONE].into_iter().for_each(|index| world.sync(index));
+    assert_eq!(world.get_status(PHONE, "trip").contested_cause, None);
+}
+
 #[derive(Clone, Copy, Debug)]
 enum Loss {
     Damage,

@@ -87,6 +87,19 @@ fn unsubscribing_sends_an_earlier_read_to_the_gate_and_makes_a_watched_commit_un
 }
 
 #[test]
+fn a_restored_leaf_cannot_verify_a_commit_whose_reads_its_backup_does_not_subscribe_to() {
+    let mut world = create_world();
+    let backup = world.take_backup(WATCH);
+    world.get_store(WATCH).subscribe_prefix("trip/").unwrap();
+    world.sync(WATCH);
+    let reads = vec![world.get_store(WATCH).list("trip/").unwrap().token];
+    assert_committed(&world.submit_and_sync(WATCH, Action { reads, ..Action::new("tea", "timer") }));
+    world.reopen_device(WATCH, Some(&backup));
+    (0..2).for_each(|_| world.sync(WATCH));
+    assert_eq!(world.get_status(WATCH, "tea").contested_cause, Some(contract::ContestedCause::Unverifiable));
+}
+
+#[test]
 fn a_leafs_old_records_become_summaries_and_it_receives_only_its_own() {
     for is_connected in [true, false] {
         let mut world = create_world();

@@ -182,6 +182,16 @@ impl RelatedWrites {
 /// Acts on a known outcome: applies the action's `writes_on_success`, and starts or ends the next effects of its group.
 /// What cannot be done in this step gets an entry in the hold index, which brings it back here.
 pub(super) fn handle_outcome(context: &mut Context<'_>, id: &ActionId, record: &ActionRecord) -> Result<()> {
+    resume_outcome(context, id, record, context.transaction.has_capacity())
+}
+
+/// As [`handle_outcome`]. `has_capacity` is from before the removal of the index entry, which may have filled the round.
+pub(super) fn resume_outcome(
+    context: &mut Context<'_>,
+    id: &ActionId,
+    record: &ActionRecord,
+    has_capacity: bool,
+) -> Result<()> {
     if !has_known_outcome(record) {
         return Ok(());
     }
@@ -191,7 +201,7 @@ pub(super) fn handle_outcome(context: &mut Context<'_>, id: &ActionId, record: &
     }
     let condition = match find_suspension(context, id.device)? {
         Some(cause) => Some(Condition::for_suspension(&cause)?),
-        None => (!context.transaction.has_capacity()).then_some(Condition::Submitter),
+        None => (!has_capacity).then_some(Condition::Submitter),
     };
     let entry = condition.map(|condition| IndexEntry { condition, expires_at_ms: context.now_ms });
     hold::set_index_entry(context, id, entry)?;

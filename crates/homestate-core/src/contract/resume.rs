@@ -9,7 +9,7 @@ use super::{
     hold::{self, Condition, HoldIndex, IndexEntry},
     outbox,
     permit::{is_unstarted, skip_stopped_effect, skip_unclaimed_effect},
-    relations::handle_outcome,
+    relations::resume_outcome,
     suspension::find_suspension,
     sync_wait::SyncWaits,
     write_record,
@@ -108,11 +108,12 @@ pub fn resume_action(context: &mut Context<'_>, id: &ActionId) -> Result<()> {
         Some(record) if is_waiting => record,
         // A device has uploaded the decision or the outcome, or an earlier step has left the outcome to this one.
         record => {
+            let has_capacity = context.transaction.has_capacity();
             hold::delete_content(context, id)?;
             hold::set_index_entry(context, id, None)?;
             outbox::discard_waiting_effect(context, id)?;
             return match record.filter(|record| record.get_commit().is_some()) {
-                Some(record) => handle_outcome(context, id, &record),
+                Some(record) => resume_outcome(context, id, &record, has_capacity),
                 None => Relations::delete(context.transaction, id),
             };
         }

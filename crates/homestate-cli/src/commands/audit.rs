@@ -48,11 +48,11 @@ pub struct ListArgs {
     /// Only actions that were charged more than they declared
     #[arg(long)]
     overcharged: bool,
-    /// Submitted at or after this time, such as 2027-03-01T08:00:00Z
-    #[arg(long, value_name = "TIME")]
+    /// Submitted at or after this time, such as 2027-03-01T08:00:00Z. A date is its start in UTC
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
     since: Option<jiff::Timestamp>,
     /// Submitted before this time
-    #[arg(long, value_name = "TIME")]
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
     until: Option<jiff::Timestamp>,
     /// Only the newest N, up to 10,000
     #[arg(long, value_name = "N")]
@@ -143,6 +143,14 @@ fn list_lines(audit: &ActionAudit) -> Result<Vec<String>> {
     Ok(lines)
 }
 
+fn parse_time(text: &str) -> Result<jiff::Timestamp, jiff::Error> {
+    // A time of day without an offset is ambiguous, and stays an error.
+    match jiff::civil::Date::strptime("%F", text) {
+        Ok(date) => Ok(date.to_zoned(jiff::tz::TimeZone::UTC)?.timestamp()),
+        Err(_) => text.parse(),
+    }
+}
+
 fn list_read_lines(read: &AuditedRead) -> Vec<String> {
     let parts = [
         Some(format!("read {} {:?}", if read.is_prefix { "prefix" } else { "key" }, read.key)),
@@ -153,4 +161,16 @@ fn list_read_lines(read: &AuditedRead) -> Vec<String> {
     let values = read.items.iter().filter_map(|item| Some((&item.key, item.value.as_ref()?)));
     let values = values.map(|(key, value)| format!("  {key} = {}", String::from_utf8_lossy(value)));
     std::iter::once(parts.into_iter().flatten().collect()).chain(values).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn time_is_a_date_or_has_an_offset() {
+        let seconds = ["1970-01-02", "1970-01-02T01:00:00+01:00"].map(|text| parse_time(text).unwrap().as_second());
+        assert_eq!(seconds, [86_400; 2]);
+        assert!(["1970-01-02T01:00:00", "1970-02-30", "today"].iter().all(|text| parse_time(text).is_err()));
+    }
 }

@@ -137,6 +137,23 @@ fn is_over_budget(household: &Household, transaction: &Transaction) -> bool {
         && matches!(decision, Some((_, ActionState::Refused(RefusalReason::OverBudget))))
 }
 
+/// Reports whether the cloud service made `read` in a part of the log that a gap has lost, and `transaction` may have
+/// followed a hold that ended without a report. The cloud then lacks what only that store had of the read's past.
+pub fn has_lost_read(household: &Household, transaction: &Transaction, read: usize) -> bool {
+    let is_waived = |restore_ns: u64| {
+        household.events.iter().any(|event| {
+            matches!(event.operation, Operation::ReportWaived { .. })
+                && (event.start_ns..=event.end_ns).contains(&restore_ns)
+        })
+    };
+    transaction.client == Replica::Cloud
+        && household.iter_gaps().any(|[backup_ns, restore_ns]| {
+            (backup_ns..restore_ns).contains(&household.reads[read].end_ns)
+                && restore_ns < transaction.end_ns
+                && is_waived(restore_ns)
+        })
+}
+
 fn list_steps(household: &Household) -> Vec<(u64, Step)> {
     let mut steps = Vec::new();
     for (index, read) in household.reads.iter().enumerate().filter(|(_, read)| read.selector.is_some()) {
@@ -308,7 +325,9 @@ impl Derivation<'_> {
         let declared_reads = transaction.action.iter().flat_map(|&action| &household.actions[action].reads);
         for read in replaced_reads.chain(declared_reads.copied()) {
             self.resolve_read(read);
-            past.merge(&self.knowledge.read_clocks[read]);
+            if !has_lost_read(household, transaction, read) {
+                past.merge(&self.knowledge.read_clocks[read]);
+            }
         }
         if transaction.status != Status::Rejected && !transaction.writes.is_empty() {
             self.knowledge.dots[index] = Some(self.extend_chain(transaction.author, &past));

@@ -226,7 +226,9 @@ impl<'a> Registers<'a> {
             self.find_omissible(key, item, transaction.author, transaction.end_ns)
         };
         possible.prefixes.merge(&certain);
-        Superseded { certain, possible }
+        // A write supersedes only versions that the cloud has.
+        let is_lost = crate::knowledge::has_lost_read(self.household, transaction, read);
+        Superseded { certain: if is_lost { Clock::default() } else { certain }, possible }
     }
 
     /// Returns true if `write` has no token, and its store may have committed its action. The store checks that action's reads

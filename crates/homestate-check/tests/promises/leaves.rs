@@ -80,3 +80,31 @@ fn only_a_gap_hides_a_saved_write_of_the_service_from_the_gate() {
     assert_eq!(run(true), []);
     assert_eq!(run(false), [P3]);
 }
+
+#[test]
+fn service_write_may_precede_what_it_has_read_only_after_a_gap_and_a_waiver() {
+    let run = |has_gap: bool, has_waiver: bool| {
+        let mut scenario = Scenario::new();
+        let backup_ns = scenario.advance_time();
+        let rule = scenario.put(WATCH, "rule/a", None);
+        scenario.sync(&[WATCH]);
+        let read_from_service = |scenario: &mut Scenario, key: &str, result: &[&Stored]| {
+            let (start_ns, selector) = (scenario.advance_time(), Selector::Key(key.into()));
+            scenario.writer.record_read(start_ns, start_ns + 1, Replica::Cloud, selector, build_items(result))
+        };
+        let replaces = Some(read_from_service(&mut scenario, "note", &[]));
+        let restore_ns = scenario.restore_cloud(backup_ns);
+        if has_waiver {
+            scenario.writer.record(restore_ns, restore_ns + 1, Operation::ReportWaived { device: WATCH });
+        }
+        if has_gap {
+            scenario.record(Operation::ArchiveGap);
+        }
+        let Stored { key, version, value } = scenario.create_version("note", true);
+        let writes = vec![Write { key, value, version: Some(version), replaces }];
+        scenario.record(Operation::Transaction { replica: Replica::Cloud, writes, outcome: WriteOutcome::Saved });
+        read_from_service(&mut scenario, &rule.key, &[]);
+        scenario.check()
+    };
+    assert_eq!([run(true, true), run(true, false), run(false, true)], [vec![], vec![P2], vec![P2]]);
+}

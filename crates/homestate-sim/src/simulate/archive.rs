@@ -107,9 +107,13 @@ impl Archive {
         Ok(())
     }
 
-    pub fn check_webhook(&mut self, household: HouseholdId, action: &ActionId) -> Result<()> {
-        let record = contract::get_record(self.logs.get_log(household), action)?;
-        let is_archived = record.is_some_and(|record| record.get_commit().is_some());
+    /// A replaced cluster does not learn that a gap has lost its uploads.
+    pub fn check_webhook(&mut self, household: HouseholdId, action: &ActionId, is_old_cluster: bool) -> Result<()> {
+        let mut is_archived = false;
+        for logs in self.iter_logs().take(if is_old_cluster { usize::MAX } else { 1 }) {
+            let record = contract::get_record(logs.get_log(household), action)?;
+            is_archived |= record.is_some_and(|record| record.get_commit().is_some());
+        }
         ensure!(is_archived, "the webhook of {action:?} was sent, and the archive lacks its commit");
         Ok(())
     }

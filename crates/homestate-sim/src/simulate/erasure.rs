@@ -2,7 +2,10 @@
 //!
 //! Each erasable key is written once. In the history its name starts with that of its scope and a `:`.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use anyhow::{Result, bail, ensure};
 use homestate::{
@@ -236,7 +239,7 @@ impl Household {
     }
 
     /// Records the history of the erasable keys, and searches each store for the values that it must not have.
-    pub(super) fn check_erasures(&mut self, cloud: &Cloud) -> Result<()> {
+    pub(super) fn check_erasures(&mut self, cloud: &mut Cloud) -> Result<()> {
         let Erasures { puts, erasures, .. } = std::mem::take(&mut self.history.erasures);
         let is_lossy = LOSSY_KINDS.iter().any(|kind| self.kinds.contains(*kind));
         let confirmed = erasures.iter().filter(|erasure| erasure.end_ns.is_some());
@@ -261,7 +264,12 @@ impl Household {
             self.history.record_between([sent_ns.unwrap_or(*saved_ns), confirmed_ns.unwrap_or(u64::MAX)], operation);
         }
         let is_full_replica = |store: &Store| !store.is_leaf() && store.get_principal().member == MEMBER;
-        let states = self.devices.iter().map(|device| read_final_state(&device.store)).collect::<Result<Vec<_>>>()?;
+        let keyless_names = self.list_keyless_scopes(cloud)?;
+        let states = self
+            .devices
+            .iter()
+            .map(|device| read_final_state(&device.store, &keyless_names))
+            .collect::<Result<Vec<_>>>()?;
         let Some(full_index) = self.devices.iter().position(|device| is_full_replica(&device.store)) else {
             return Ok(());
         };
@@ -285,10 +293,10 @@ impl Household {
 }
 
 /// Returns whether each erasable item of `store` is in conflict, and the names of its kept writes.
-fn read_final_state(store: &Store) -> Result<(BTreeMap<String, bool>, Vec<String>)> {
+fn read_final_state(store: &Store, keyless_names: &BTreeSet<String>) -> Result<(BTreeMap<String, bool>, Vec<String>)> {
     let (mut items, mut kept_keys) = (BTreeMap::new(), Vec::new());
     let scopes = store.list_own_scopes()?.into_iter().filter(|name| name.starts_with(SCOPE_PREFIX) && !store.is_leaf());
-    for scope in scopes.map(Some).chain([None]) {
+    for scope in scopes.filter(|name| !keyless_names.contains(name)).map(Some).chain([None]) {
         for read in store.open_scope(scope.as_deref())?.list(&build_key(""))?.items {
             items.insert(build_name(scope.as_deref(), &read.item.key), read.item.is_conflict());
         }

@@ -225,7 +225,7 @@ impl Household {
         Ok(has_entry)
     }
 
-    /// Returns the held actions if each depends on an orphaned effect, which only its expiry ends.
+    /// Returns the held actions if each depends on an orphaned effect or a lost action, so that only its expiry ends it.
     pub(super) fn list_blocked_actions(&self) -> Result<Option<Vec<history::ActionId>>> {
         let mut ids = Vec::new();
         for device in &self.devices {
@@ -246,7 +246,14 @@ impl Household {
         if self.family.have_orphans_expired || self.devices[0].store.is_repairing() {
             return Ok(None);
         }
-        let orphans = self.list_orphaned_effects()?;
+        let mut orphans = self.list_orphaned_effects()?;
+        for &(id, device) in &self.family.actions {
+            // The repair has reported it, and an application that a restore has made forget it cannot submit it again.
+            let is_lost = self.history.outcomes.has_destroyed_document(id)
+                && !self.may_start_effect(id)?
+                && find_status(&self.devices[0].store, &ActionId::new(&id.to_string(), device))?.is_none();
+            orphans.extend(is_lost.then_some(id));
+        }
         let is_blocked = |id| self.family.predecessors[id].iter().any(|predecessor| orphans.contains(predecessor));
         Ok(ids.iter().all(is_blocked).then_some(ids))
     }

@@ -122,7 +122,9 @@ impl Kinds {
     pub fn add_features(&mut self, seed: u64) {
         use Kind::*;
         let mut random = SmallRng::seed_from_u64(!seed);
-        let gap_share = if self.contains(RestoreCycle) { 0.25 } else { 0.0 };
+        // A history cannot express a removal that a gap has undone, or what a gap and a waived report lose together.
+        let may_have_gap = self.contains(RestoreCycle) && !self.contains(Removal) && !self.contains(Override);
+        let gap_share = if may_have_gap { 0.4 } else { 0.0 };
         let shares =
             [(Leaves, 0.5), (Family, 0.5), (Scopes, 0.5), (Erasure, 0.5), (Ledger, 0.3), (ArchiveGap, gap_share)];
         self.0.extend(shares.into_iter().filter(|(_, share)| random.random_bool(*share)).map(|(kind, _)| kind));

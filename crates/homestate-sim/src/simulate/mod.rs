@@ -64,7 +64,7 @@ use serde::Serialize;
 pub use self::{kinds::Kind, scopes::Leak};
 
 /// The summary describes the violations of this many seeds, lowest first.
-const MAX_LISTED_FAILURE_COUNT: usize = 20;
+const MAX_LISTED_FAILURE_COUNT: usize = 100;
 /// One seed in this many also runs the scenario of the links, which simulates minutes.
 const LINK_SEED_INTERVAL: u64 = 16;
 /// One seed in this many runs a second time: with [`Kind::Policy`] if `all_features` is set, or else with [`Kind::Scopes`].

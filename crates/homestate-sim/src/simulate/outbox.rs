@@ -120,10 +120,10 @@ impl Dispatchers {
                         schedule_input(0, Input::Delivery(Delivery::NotSent))
                     }
                     Command::Send(dispatch) => {
-                        cloud
-                            .archive
-                            .iter_mut()
-                            .try_for_each(|archive| archive.check_webhook(household, &task.action))?;
+                        let is_old_cluster = task.generation < cloud.cluster.generation;
+                        if let Some(archive) = &mut cloud.archive {
+                            archive.check_webhook(household, &task.action, is_old_cluster)?;
+                        }
                         let delivery = match self.send_webhook(task.generation, &dispatch, random, history)? {
                             Outcome::Unknown => {
                                 let retry_after_ms = random.random_bool(0.2).then(|| random.random_range(0..2_000));

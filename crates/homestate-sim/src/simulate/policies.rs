@@ -31,6 +31,8 @@ struct SavedWrite {
     prefix_index: usize,
     key: String,
     expectation: Expectation,
+    /// A replaced cluster was running when it was saved.
+    has_old_cluster: bool,
 }
 
 #[derive(Default)]
@@ -106,8 +108,29 @@ impl Household {
             self.history.count_event("policy.write_against_lost_policy");
         }
         let expectation = if prefix_index < known_count { Expectation::Flagged } else { Expectation::Either };
-        self.policies.writes.push(SavedWrite { store_index, prefix_index, key, expectation });
+        self.policies.writes.push(SavedWrite {
+            store_index,
+            prefix_index,
+            key,
+            expectation,
+            has_old_cluster: cloud.has_old_cluster(),
+        });
         Ok(())
+    }
+
+    /// Reports whether a replaced cluster that kept running has stored `write` unflagged, by a policy that allowed it.
+    fn was_accepted_by_old_cluster(&self, cloud: &mut Cloud, write: &SavedWrite) -> Result<bool> {
+        for logs in cloud.lost_logs.values_mut().filter(|_| write.has_old_cluster) {
+            let log = logs.replaced.get_log(self.id);
+            let item = log.get_item(&write.key)?;
+            if !item.is_absent()
+                && !item.is_conflict()
+                && contract::get_policy(log)?.writers.len() <= write.prefix_index
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     pub(super) fn check_protected_writes(&mut self, cloud: &mut Cloud) -> Result<()> {
@@ -125,6 +148,7 @@ impl Household {
             }
             let (is_flagged, event_name) = match write.expectation {
                 Expectation::Accepted if !may_purge => (false, "checked.accepted_write_count"),
+                Expectation::Flagged if self.was_accepted_by_old_cluster(cloud, write)? => continue,
                 Expectation::Flagged => (true, "checked.forbidden_write_count"),
                 _ => continue,
             };

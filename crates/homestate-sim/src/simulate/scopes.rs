@@ -241,11 +241,29 @@ impl Household {
         Ok(())
     }
 
+    /// Returns the names of the private scopes whose key a gap in the archive has lost, and no store has.
+    pub(super) fn list_keyless_scopes(&self, cloud: &mut Cloud) -> Result<BTreeSet<String>> {
+        let (log, mut names) = (cloud.cluster.reference.get_log(self.id), BTreeSet::new());
+        if !cloud.lost_logs.values().any(|logs| logs.has_gap) {
+            return Ok(names);
+        }
+        for record in scope::list_scopes(log)?.into_iter().filter(|record| record.id.is_private()) {
+            let mut has_key = StoredScopeKey::load(log, record.id)?.is_some();
+            for device in &self.devices {
+                has_key |= device.store.read(|view| Ok(view.read_scope_key(record.id)?))?.is_some();
+            }
+            names.extend((!has_key).then_some(record.name));
+        }
+        Ok(names)
+    }
+
     /// Call it after a full sync.
     pub fn check_scopes(&mut self, cloud: &mut Cloud) -> Result<()> {
+        let keyless_names = self.list_keyless_scopes(cloud)?;
+        let is_checked = |name: &String| name.starts_with("private-") && !keyless_names.contains(name);
         let log = cloud.cluster.reference.get_log(self.id);
         let mut keys = Vec::new();
-        for record in scope::list_scopes(log)?.into_iter().filter(|record| record.name.starts_with("private-")) {
+        for record in scope::list_scopes(log)?.into_iter().filter(|record| is_checked(&record.name)) {
             let Some(stored) = StoredScopeKey::load(log, record.id)? else {
                 bail!("the cloud has lost the key of {record:?}")
             };

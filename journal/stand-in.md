@@ -180,3 +180,9 @@ machine. The sizes have 5,300 and 133,000 items. "Many" adds 4,000 households of
 The small households cost more, presumably because the storm's overwrites are enough to make them due for compaction.
 In the failed runs the drain never ended. The runner had put all 4,000 online devices in one worker, presumably beyond
 its descriptor limit. It now counts the devices of each worker.
+
+## The stand-in on 0.4.0
+
+It last ran on 0.1.0, and the data path, witnesses and the device's dial policy have changed since. Its 400 GB of device stores and 240 GB of
+replicas fit no single machine: 20 households took 3.3 GB and 234 CPU s. So the question for several machines is: **do 20,000 production devices in
+households of 20 to 50 MB still pass the checker, and does a zone's loss now stay under 2 s at full size?**

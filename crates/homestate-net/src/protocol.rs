@@ -11,16 +11,27 @@ const ENROLL_VERSION: u16 = 3;
 const PROXY_VERSION: u16 = 3;
 const RAFT_VERSION: u16 = 4;
 
-/// Offered after the protocol by a client of [`Priority::Background`], and never selected.
-pub(crate) const BACKGROUND_ALPN: &[u8] = b"homestate-background";
-
-/// The order in which a busy node serves handshakes. It is not authenticated: a client can only
-/// lower its own.
+/// The order in which a busy node serves handshakes. It is not authenticated, so no priority can starve the others' work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
+    /// A device that was caught up has something new to send, so someone waits and the session is cheap.
+    Urgent,
     Foreground,
     /// Nothing waits for the connection.
     Background,
+}
+
+impl Priority {
+    pub(crate) const ALL: [Self; 3] = [Self::Urgent, Self::Foreground, Self::Background];
+
+    /// Returns the ALPN name that a client offers after its protocol, and that is never selected.
+    pub(crate) fn get_alpn_name(self) -> Option<&'static [u8]> {
+        match self {
+            Self::Urgent => Some(b"homestate-urgent"),
+            Self::Foreground => None,
+            Self::Background => Some(b"homestate-background"),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -6,7 +6,7 @@
 //! step, so households share the capacity equally, whatever their backlog.
 //!
 //! As more households wait, new handshakes get a smaller share, so that the excess load waits before TLS, where it
-//! costs almost nothing. If too many wait even so, or too many bulk bytes are in memory, the node is overloaded and
+//! costs almost nothing. An urgent handshake keeps its share. If too many wait even so, or too many bulk bytes are in memory, the node is overloaded and
 //! refuses new sessions that need bulk work.
 //!
 //! A frame is charged as its bytes arrive. Only complete uploads, which a commit frees, stop the reading of large frames:
@@ -44,6 +44,8 @@ const MAX_FIFO_HANDSHAKES: usize = 256;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Class {
     HandshakeEnd,
+    /// The start of the handshake of an online device that has lost its node. Its session adds no bulk work.
+    UrgentHandshake,
     HandshakeStart,
     /// The start of a handshake that nothing waits for.
     BackgroundHandshake,
@@ -54,13 +56,18 @@ pub enum Class {
 }
 
 impl Class {
-    fn starts_handshake(self) -> bool {
+    /// Whether its share of the grants falls as more households wait.
+    fn is_throttled(self) -> bool {
         matches!(self, Self::HandshakeStart | Self::BackgroundHandshake)
     }
 }
 
-const CLASSES: [Class; 6] = [
+/// In the order in which they are shed.
+const HANDSHAKE_START_CLASSES: [Class; 3] = [Class::BackgroundHandshake, Class::HandshakeStart, Class::UrgentHandshake];
+
+const CLASSES: [Class; 7] = [
     Class::HandshakeEnd,
+    Class::UrgentHandshake,
     Class::HandshakeStart,
     Class::BackgroundHandshake,
     Class::SmallCatchUp,
@@ -81,7 +88,7 @@ struct State {
 
 impl State {
     fn count_waiting_handshakes(&self) -> usize {
-        self.waiters[Class::HandshakeStart as usize].len() + self.waiters[Class::BackgroundHandshake as usize].len()
+        HANDSHAKE_START_CLASSES.iter().map(|class| self.waiters[*class as usize].len()).sum()
     }
 
     fn count_waiting_households(&self) -> usize {
@@ -150,9 +157,7 @@ impl Admission {
         let mut state = self.state.lock();
         state.waiters[class as usize].push_back(sender);
         if state.count_waiting_handshakes() > self.get_max_waiting_handshakes() {
-            let _oldest = state.waiters[Class::BackgroundHandshake as usize]
-                .pop_front()
-                .or_else(|| state.waiters[Class::HandshakeStart as usize].pop_front());
+            let _oldest = HANDSHAKE_START_CLASSES.iter().find_map(|class| state.waiters[*class as usize].pop_front());
         }
         self.grant_permits(state);
         receiver
@@ -242,7 +247,7 @@ impl Admission {
             classes.reverse();
         }
         if !state.grant_count.is_multiple_of(self.get_handshake_interval(state)) {
-            classes.sort_by_key(|class| class.starts_handshake());
+            classes.sort_by_key(|class| class.is_throttled());
         }
         // An upload is already in memory, and running it is what frees its bytes.
         let adds_bytes = |class| matches!(class, Class::SmallCatchUp | Class::Download);
@@ -260,7 +265,7 @@ impl Admission {
             && let Some(class) = self.select_class(&state)
         {
             let waiters = &mut state.waiters[class as usize];
-            let is_lifo = class.starts_handshake() && waiters.len() > MAX_FIFO_HANDSHAKES;
+            let is_lifo = HANDSHAKE_START_CLASSES.contains(&class) && waiters.len() > MAX_FIFO_HANDSHAKES;
             let waiter = if is_lifo { waiters.pop_back() } else { waiters.pop_front() };
             if let Some(waiter) = waiter.filter(|waiter| !waiter.is_closed()) {
                 state.free_permit_count -= 1;
@@ -314,6 +319,15 @@ mod tests {
     fn background_handshakes_wait_for_foreground_ones() {
         let classes = [BackgroundHandshake, HandshakeStart, HandshakeStart, HandshakeStart];
         assert_eq!(list_grants(&build_admission(100), &classes), [1, 2, 3, 0]);
+    }
+
+    #[test]
+    fn urgent_handshakes_overtake_a_storm_and_starve_no_download() {
+        let classes = [vec![HandshakeStart; 200], vec![Download; 200], vec![UrgentHandshake; 30]].concat();
+        let grants = list_grants(&build_admission(100), &classes);
+        let count_grants =
+            |indexes: std::ops::Range<usize>| grants[..40].iter().filter(|index| indexes.contains(index)).count();
+        assert_eq!([200..400, 400..430].map(count_grants), [10, 30]);
     }
 
     #[test]

@@ -106,6 +106,7 @@ async fn run_handshake(
 ) -> homestate_net::Result<Accepted<TcpStream>> {
     let mut hello = ClientHello::read(stream).await?;
     let class = match hello.get_priority() {
+        Priority::Urgent => Class::UrgentHandshake,
         Priority::Foreground => Class::HandshakeStart,
         Priority::Background => Class::BackgroundHandshake,
     };

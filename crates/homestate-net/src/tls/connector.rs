@@ -20,7 +20,6 @@ use crate::{
     Credentials, Error, Identity, Priority, Protocol, Result, TrustRoot,
     device_verifier::{DeviceVerifier, Rule},
     identity::{NODE_SERVER_NAME, format_household_server_name},
-    protocol::BACKGROUND_ALPN,
     verifier::FixedNameVerifier,
 };
 
@@ -131,8 +130,8 @@ impl Connector {
 
     pub fn with_priority(mut self, priority: Priority) -> Self {
         let config = Arc::make_mut(&mut self.config);
-        config.alpn_protocols.retain(|name| name != BACKGROUND_ALPN);
-        config.alpn_protocols.extend((priority == Priority::Background).then(|| BACKGROUND_ALPN.to_vec()));
+        config.alpn_protocols.retain(|name| Priority::ALL.iter().all(|other| other.get_alpn_name() != Some(name)));
+        config.alpn_protocols.extend(priority.get_alpn_name().map(<[u8]>::to_vec));
         self
     }
 

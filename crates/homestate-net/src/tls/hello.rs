@@ -3,7 +3,7 @@
 use rustls::ContentType;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-use crate::{Error, Priority, Protocol, Result, protocol::BACKGROUND_ALPN};
+use crate::{Error, Priority, Protocol, Result};
 
 /// Enough for a hello with a session ticket.
 const READ_BYTES: usize = 1536;
@@ -38,8 +38,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> ClientHello<S> {
     }
 
     pub fn get_priority(&self) -> Priority {
-        let is_background = self.alpn_names.iter().any(|name| name == BACKGROUND_ALPN);
-        if is_background { Priority::Background } else { Priority::Foreground }
+        let is_offered =
+            |priority: &Priority| self.alpn_names.iter().any(|name| Some(&name[..]) == priority.get_alpn_name());
+        Priority::ALL.into_iter().find(is_offered).unwrap_or(Priority::Foreground)
     }
 
     pub fn get_stream(&self) -> &S {

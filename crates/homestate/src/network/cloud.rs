@@ -90,6 +90,9 @@ impl Driver<'_> {
             }
             let was_synchronized = std::mem::take(&mut self.is_synchronized);
             self.backoff.record_session(link.get_result(), was_synchronized);
+            if was_synchronized {
+                self.priority.record_caught_up();
+            }
             if let Ok(SessionEnd::Replaced(mut replacement)) = result {
                 self.context.routing.lock().route.record_failed_session(&link.address);
                 replacement.connection.liveness.inherit_delays(&link.connection.liveness, Instant::now());
@@ -338,7 +341,7 @@ mod tests {
     use std::io;
 
     use futures::future::BoxFuture;
-    use homestate_net::{CertificateAuthority, DeviceIdentity};
+    use homestate_net::{CertificateAuthority, ClientHello, DeviceIdentity};
     use tokio::{
         io::{AsyncWriteExt, DuplexStream},
         sync::mpsc,
@@ -397,6 +400,23 @@ mod tests {
             let (first, second) = (receiver.recv().await.unwrap(), receiver.recv().await.unwrap());
             assert_eq!((second.0 - first.0).as_secs(), expected_delay_s);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_dial_is_urgent_only_soon_after_an_idle_device_gets_work() {
+        let (connections, mut receiver) = mpsc::unbounded_channel();
+        let (device, _directory) = start_device(Arc::new(StallingDialer { answer: &[], connections }), &["node:1"]);
+        device.set_application_state(ApplicationState::Background);
+        let mut read_priority = async |delay_s| {
+            sleep(Duration::from_secs(delay_s)).await;
+            while receiver.try_recv().is_ok() {}
+            ClientHello::read(receiver.recv().await.unwrap().1).await.unwrap().get_priority()
+        };
+        assert_eq!(read_priority(60).await, Priority::Background);
+        sleep(Duration::from_secs(60)).await;
+        device.put("key", "value").unwrap();
+        assert_eq!(read_priority(0).await, Priority::Urgent);
+        assert_eq!(read_priority(600).await, Priority::Foreground);
     }
 
     #[tokio::test(start_paused = true)]

@@ -67,6 +67,7 @@ pub mod connection_policy {
         backoff::{Backoff, SessionResult},
         connection::{Connection, Input},
         liveness::{IdleMode, Liveness, TimeoutAction},
+        priority::URGENT_DURATION,
         route::{DialPlan, Route},
     };
 }

@@ -53,8 +53,13 @@ impl<'a> Standbys<'a> {
         }
         (self.input_count, self.is_moving) = (active.input_count, is_moving);
         // When a node fails, all its idle devices hedge within one heartbeat interval.
-        let is_idle = self.is_synchronized && !active.has_pending_work();
-        let priority = if is_moving || is_idle { Priority::Background } else { active.connection.liveness.priority };
+        let priority = if is_moving || self.is_synchronized && !active.has_pending_work() {
+            Priority::Background
+        } else if self.is_synchronized {
+            Priority::Urgent
+        } else {
+            active.connection.liveness.priority
+        };
         self.attempts.push(spawn_attempt(self.context, address, priority));
     }
 

@@ -13,7 +13,9 @@ use std::{
 use futures::{StreamExt, stream::FuturesUnordered};
 use homestate::{
     ConnectionPhase, Error, Options, Result, SystemRandom,
-    connection_policy::{Backoff, DialPlan, IdleMode, Liveness, Priority, SessionResult, TimeoutAction},
+    connection_policy::{
+        Backoff, DialPlan, IdleMode, Liveness, Priority, SessionResult, TimeoutAction, URGENT_DURATION,
+    },
 };
 use homestate_core::{
     contract::{self, Attempt, GateReply, Reason},
@@ -83,13 +85,12 @@ impl LightHousehold {
     /// Connects again after each failure, until `goal` is reached. Fails if no retry can succeed.
     pub(super) async fn run_connections(self: &Arc<Self>, device: &LightDevice, goal: Goal) -> Result<()> {
         let mut backoff = Backoff::new(Options::default().max_backoff);
-        let mut has_synchronized = false;
+        device.has_synchronized.store(false, Relaxed);
         loop {
             let error = match Box::pin(self.connect_any_node(device, &mut backoff)).await {
                 Ok(mut connection) => {
                     let result = Box::pin(self.run_sessions(device, &mut connection, goal, &mut backoff)).await;
                     let state = &mut *self.state.lock();
-                    has_synchronized |= state.progress[device.index].0 == ConnectionPhase::Synced;
                     self.record_snapshot(state, device, ConnectionPhase::Offline);
                     let Err(error) = result else { return Ok(()) };
                     device.route.lock().record_failed_session(&connection.address);
@@ -108,7 +109,7 @@ impl LightHousehold {
             });
             let idle_delay = backoff.draw_background_delay(&SystemRandom);
             sleep(backoff.take_delay(&error, &SystemRandom)).await;
-            if has_synchronized {
+            if device.has_synchronized.load(Relaxed) {
                 self.wait_while_idle(device, idle_delay).await;
             }
         }
@@ -117,6 +118,16 @@ impl LightHousehold {
     fn has_held_action(&self, device: &LightDevice) -> bool {
         let actions = &self.state.lock().model.actions;
         actions.iter().any(|action| action.plan.device_index == device.index && action.decided_s.is_none())
+    }
+
+    /// Reports whether an action is held that the device has recently submitted while online.
+    fn has_urgent_action(&self, device: &LightDevice) -> bool {
+        let Some(timeline) = self.context.timeline.get() else { return false };
+        let start_s = timeline.get_time_s() - URGENT_DURATION.as_secs_f64();
+        let actions = &self.state.lock().model.actions;
+        let mut held =
+            actions.iter().filter(|action| action.plan.device_index == device.index && action.decided_s.is_none());
+        device.has_synchronized.load(Relaxed) && held.any(|action| action.submitted_s > start_s)
     }
 
     /// Returns after `delay`, or once the device has something to send.
@@ -141,6 +152,7 @@ impl LightHousehold {
         priority: Priority,
         has_answered: Arc<AtomicBool>,
     ) -> Result<Connection, (Error, DialFailure)> {
+        let priority = if self.has_urgent_action(device) { Priority::Urgent } else { priority };
         let start_time = Instant::now();
         let stream = self
             .open_stream(&device.link, &address)
@@ -401,6 +413,7 @@ impl<'a> SessionDriver<'a> {
             }
             Event::Synchronized => {
                 self.phase = ConnectionPhase::Synced;
+                self.device.has_synchronized.store(true, Relaxed);
                 if self.device.is_foreground {
                     self.liveness.idle_mode = IdleMode::Heartbeats;
                     self.liveness.record_heartbeat(Instant::now());

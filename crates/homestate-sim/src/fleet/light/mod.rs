@@ -74,6 +74,8 @@ struct LightDevice {
     changed: Notify,
     /// Its next step sends a ping.
     is_probe_due: AtomicBool,
+    /// Since its link last returned.
+    has_synchronized: AtomicBool,
 }
 
 struct State {

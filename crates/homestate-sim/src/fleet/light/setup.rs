@@ -182,6 +182,7 @@ impl LightHousehold {
             route: Mutex::new(Route::new(AddressBook::new(enrollment.addresses, enrollment.leader_address))),
             changed: Default::default(),
             is_probe_due: Default::default(),
+            has_synchronized: Default::default(),
         };
         let devices = saved.enrollments.into_iter().enumerate().map(create_device).collect();
         let state = State {

@@ -43,6 +43,8 @@ class Deployment:
         self.network = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}"
         self.balancer_host = self.get_host(100)
         self.client_host = self.get_host(200)
+        # Further lines for the settings of the nodes that start from now on.
+        self.settings = ""
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.environment = {name: value for name, value in os.environ.items() if not name.startswith("HOMESTATE_")}
         self.environment["XDG_STATE_HOME"] = str(directory / "state")
@@ -75,7 +77,8 @@ class Deployment:
 
     def start_node(self, node: int, *options: object) -> None:
         settings = self.directory / f"settings-{node}.toml"
-        settings.write_text(f'listen_ip = "{self.get_host(node)}"\nshutdown_delay_ms = 0\nworker_thread_count = 2\n')
+        lines = [f'listen_ip = "{self.get_host(node)}"', "shutdown_delay_ms = 0", "worker_thread_count = 2"]
+        settings.write_text("\n".join([*lines, self.settings]))
         command = ["homestate", "server", "--join-secret-file", self.write_join_secret(node), "--settings", settings]
         command += ["--data-dir", self.directory / f"data-{node}", *options]
         self.start_process(f"node-{node}", command, {"HOMESTATE_LOG": "warn,homestate=info,homestate_server=debug"})

@@ -8,6 +8,8 @@ from typing import Any
 
 from deployment import NODE_IDS, Deployment, wait_until
 
+METADATA_SHARD = 2**32 - 1
+
 
 def start_archived_cluster(deployment: Deployment) -> Path:
     location = deployment.directory / "backups"
@@ -121,3 +123,27 @@ def test_schedule_follows_a_moved_archive_and_starts_no_stopped_one(deployment: 
     assert deployment.run_command("cluster", "show-archive")["location"] is None
     deployment.run_command("cluster", "backup", "--location", next_location)
     wait_for_backups(deployment, 1)
+
+
+def test_backups_that_miss_a_shard_keep_its_last_copy(deployment: Deployment) -> None:
+    location = deployment.directory / "backups"
+    location.mkdir()
+    deployment.init_cluster("--replication-factor=1")
+    deployment.start_cluster()
+    nodes = {shard["shard"]: shard["nodes"][0] for shard in deployment.run_command("cluster", "list-shards")["shards"]}
+    household_count = 0
+    while nodes:
+        household_count += 1
+        nodes.pop(int(deployment.create_household().partition("-")[0]), None)
+    deployment.run_command("cluster", "backup", "--location", location)
+
+    def has_metadata_group(node: int) -> bool:
+        replicas = deployment.send_request("GET", f"https://{deployment.get_host(node)}:7401/v1/admin/node").json()
+        return any(replica["shard"] == METADATA_SHARD for replica in replicas["replicas"])
+
+    deployment.run_command("cluster", "schedule-backups", "--every=1s", "--keep=1")
+    deployment.kill_process(f"node-{next(node for node in NODE_IDS if not has_metadata_group(node))}")
+    wait_until(lambda: "misses 1 unavailable" in (get_runs(deployment)["last_error"] or ""))
+    wait_until(lambda: list_backups(deployment, location) == [get_runs(deployment)["last_backup"]])
+    verification = deployment.run_command("cluster", "verify-backup", "--location", location)
+    assert verification["household_count"] == household_count

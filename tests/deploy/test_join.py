@@ -2,7 +2,10 @@
 
 import base64
 import json
+import secrets
 import shutil
+import socket
+import ssl
 import time
 
 import pytest
@@ -75,6 +78,25 @@ def test_added_node_is_ready_once_it_has_its_replicas(deployment: Deployment) ->
     assert "no node 3" in deployment.run_command("cluster", "show-join-secret", "--node", 3, exit_code=1)["error"]
 
 
+def test_node_is_healthy_and_unready_while_its_snapshots_arrive(deployment: Deployment) -> None:
+    deployment.init_cluster()
+    deployment.settings = "consensus.snapshot_bytes_per_second = 262144"
+    deployment.start_cluster()
+    household = deployment.create_household()
+    url = f"https://{deployment.get_host(1)}:7401/v1/households/{household}/put"
+    for number in range(6):
+        body = {"key": f"photo/{number}", "value": secrets.token_urlsafe(512 << 10)}
+        deployment.send_request("POST", url, "service", json=body).raise_for_status()
+    deployment.kill_process("node-3")
+    shutil.rmtree(deployment.directory / "data-3")
+    deployment.start_node(3)
+    wait_until(lambda: deployment.probe_node(3, "/healthz") == 200)
+    assert deployment.probe_node(3, "/readyz") == 503
+    deployment.wait_until_ready(3)
+    replicas = deployment.send_request("GET", f"https://{deployment.get_host(3)}:7401/v1/admin/node").json()["replicas"]
+    assert [3 in replica["voters"] for replica in replicas] == [True] * 4
+
+
 def test_secret_has_only_the_credentials_of_its_node(deployment: Deployment) -> None:
     deployment.init_cluster()
     encoded = deployment.write_join_secret(1).read_text().strip().removeprefix("homestate-join-1.")
@@ -113,3 +135,35 @@ def test_bad_input_is_refused_with_its_cause(deployment: Deployment) -> None:
     assert "belongs to node 2" in deployment.run_program(*command, "--settings", settings, exit_code=1)["error"]
     secret.write_text(text[:-9])
     assert "truncated" in deployment.run_program(*command, exit_code=1)["error"]
+
+
+def test_secrets_follow_replaced_credentials_and_a_reused_address(deployment: Deployment) -> None:
+    deployment.init_cluster()
+    deployment.start_cluster()
+    household = deployment.create_household()
+    phone = deployment.join_device("phone", household)
+    deployment.run_command("cluster", "rotate-token", "admin")
+    deployment.run_command("cluster", "rotate-token", "admin", "--finish")
+    deployment.run_command("cluster", "replace-device-issuer")
+    deployment.kill_process("node-1")
+    deployment.run_command("cluster", "reissue-node", "--node", 1, "--api-host", "api.example.com")
+    shutil.rmtree(deployment.directory / "data-1")
+    deployment.start_node(1)
+    deployment.wait_until_ready(1)
+    context = ssl.create_default_context(cafile=deployment.cluster_directory / "ca.pem")
+    with socket.create_connection((deployment.get_host(1), 7401)) as connection:
+        context.wrap_socket(connection, server_hostname="api.example.com").close()
+    deployment.upload_value(phone, "note", "after the replacements")
+
+    # A StatefulSet that shrinks and grows again has a new node at the same address, with the drained volume.
+    deployment.run_command("cluster", "add-node", "--node", f"zone-1={deployment.get_host(4)}")
+    deployment.start_node(4)
+    deployment.wait_until_ready(4)
+    deployment.run_command("cluster", "remove-node", "--node", 4)
+    deployment.kill_process("node-4")
+    assert deployment.run_command("cluster", "add-node", "--node", f"zone-1={deployment.get_host(4)}")["id"] == 5
+    settings = deployment.directory / "settings-4.toml"
+    command = ["server", "--join-secret-file", deployment.write_join_secret(5), "--settings", settings, "--data-dir"]
+    deployment.start_process("node-5", ["homestate", *command, deployment.directory / "data-4"], {})
+    deployment.wait_until_ready(4)
+    assert deployment.run_command("cluster", "status")["nodes"][-1]["id"] == 5

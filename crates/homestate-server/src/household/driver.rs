@@ -21,6 +21,7 @@ use tokio::{
 
 use super::{
     Command,
+    heartbeat_slots::HeartbeatSlot,
     host::{Host, HostError, Input, Proposal},
     node_io::{Caller, NodeIo},
 };
@@ -49,6 +50,7 @@ pub(super) struct Driver {
     head_sender: Option<watch::Sender<Position>>,
     /// The origin of the host's monotonic time.
     start_time: Instant,
+    _heartbeat_slot: HeartbeatSlot,
     /// With the time of the proposal.
     round: Option<(PendingReply, Instant)>,
     round_result: Option<homestate_consensus::Result<()>>,
@@ -68,16 +70,20 @@ impl Driver {
         reconnect_timeout_ms: u64,
         commands: mpsc::Receiver<Box<Command>>,
     ) -> Self {
+        let slots = &node.households.heartbeat_slots;
+        let (start_time, heartbeat_slot) = (slots.start_time, slots.allocate_slot());
         Self {
             node,
             household,
             term,
             host: Host::new(household, epoch)
                 .with_key_seed(rand::random())
+                .with_heartbeat_phase_ms(heartbeat_slot.get_phase_ms())
                 .with_reconnect_timeout_ms(reconnect_timeout_ms),
             commands,
             head_sender: None,
-            start_time: Instant::now(),
+            start_time,
+            _heartbeat_slot: heartbeat_slot,
             round: None,
             round_result: None,
             permit_request: None,

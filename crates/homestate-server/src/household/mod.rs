@@ -5,6 +5,7 @@
 //! polls, one when it arrives and one when it has committed, and an idle connection takes none.
 
 mod driver;
+mod heartbeat_slots;
 pub mod host;
 mod node_io;
 mod query_locks;
@@ -77,6 +78,7 @@ struct LedShard {
 #[derive(Default)]
 pub(crate) struct Households {
     shards: Mutex<FxHashMap<ShardId, LedShard>>,
+    heartbeat_slots: heartbeat_slots::HeartbeatSlots,
     pub query_locks: query_locks::QueryLocks,
     pub wakeups: wakeups::Wakeups,
 }

@@ -29,7 +29,7 @@ use homestate_core::{
     EpochId, HouseholdId, Position, Principal, Role, contract,
     membership::directory::is_directory,
     request::Request,
-    wire::{AddressList, CloseReason, Message},
+    wire::{AddressList, CloseReason, HEARTBEAT_INTERVAL_MS, Message},
 };
 
 use self::session::Session;
@@ -119,6 +119,7 @@ pub struct Host<Connection, Caller, Charge> {
     keepalive_start_ms: Option<u64>,
     /// The monotonic time of the next heartbeats.
     heartbeat_ms: u64,
+    heartbeat_phase_ms: u64,
     /// The fleet-wide directive may not have been applied to the household yet.
     is_directive_pending: bool,
     /// The authority's deadline in shard time, and the monotonic time at which to check it.
@@ -142,6 +143,7 @@ impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> 
             round: RoundState::Idle,
             keepalive_start_ms: None,
             heartbeat_ms: 0,
+            heartbeat_phase_ms: household.suffix % HEARTBEAT_INTERVAL_MS,
             is_directive_pending: true,
             deadline: None,
             release_batch_end_ms: None,
@@ -153,6 +155,11 @@ impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> 
     pub fn with_reconnect_timeout_ms(mut self, timeout_ms: u64) -> Self {
         self.authority.set_reconnect_timeout_ms(timeout_ms);
         self
+    }
+
+    /// Hosts with the same `phase_ms` send their heartbeats at the same monotonic times.
+    pub fn with_heartbeat_phase_ms(self, phase_ms: u64) -> Self {
+        Self { heartbeat_phase_ms: phase_ms, ..self }
     }
 
     /// See [`Authority::set_key_seed`].

@@ -82,7 +82,7 @@ impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> 
         let is_heartbeat_due = self.heartbeat_ms <= now_ms;
         if is_heartbeat_due {
             // A household's sessions share one timer. Its phase is fixed, so that a pause aligns no households.
-            let phase_ms = (now_ms + self.household.suffix % HEARTBEAT_INTERVAL_MS) % HEARTBEAT_INTERVAL_MS;
+            let phase_ms = (now_ms + self.heartbeat_phase_ms) % HEARTBEAT_INTERVAL_MS;
             self.heartbeat_ms = now_ms + HEARTBEAT_INTERVAL_MS - phase_ms;
         }
         let wake_times_ms = self.sessions.iter_mut().flat_map(|session| {

@@ -11,7 +11,7 @@ use std::{
 };
 
 use homestate_core::Position;
-use homestate_fs::Location;
+use homestate_fs::{AlignedBuffer, Location};
 use parking_lot::{Condvar, Mutex};
 
 use crate::{
@@ -214,6 +214,7 @@ impl Node {
     }
 
     fn run_checkpoint_thread(&self, interval: Duration) {
+        self.writer.lock().buffer = AlignedBuffer::with_huge_pages();
         let signals = &self.signals;
         let (mut checkpoint_time, mut sweep_time) = (Instant::now() + interval, Instant::now() + SWEEP_INTERVAL);
         let (mut state, mut interval_count) = (signals.state.lock(), 0);

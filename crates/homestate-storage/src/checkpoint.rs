@@ -38,7 +38,7 @@ pub struct Writer {
     cleanup_queue: Vec<Arc<Household>>,
     /// What the jobs of each household in `cleanup_queue` have written. The files that it replaces still exist.
     pub job_output_bytes: FxHashMap<HouseholdId, u64>,
-    buffer: AlignedBuffer,
+    pub buffer: AlignedBuffer,
 }
 
 impl Writer {

@@ -112,6 +112,7 @@ fn run_writes(
     events: &UnboundedSender<Event>,
 ) {
     set_time_slice(RAFT_TIME_SLICE);
+    wal.use_huge_pages();
     let (mut is_idle, mut erasures) = (false, ErasureSchedule::new(Instant::now()));
     let mut spare_time = Instant::now();
     loop {

@@ -221,6 +221,12 @@ impl Wal {
         Ok(())
     }
 
+    /// Makes large writes cheaper, for 2 MiB of memory. Call it before the first write.
+    pub fn use_huge_pages(&mut self) {
+        assert!(self.active.is_none(), "the buffer holds the last page of the active segment");
+        self.buffer = AlignedBuffer::with_huge_pages();
+    }
+
     /// Keeps about `byte_count` of written files, so that a log of that size extends none.
     pub fn set_spare_bytes(&mut self, byte_count: u64) {
         self.pool.set_spare_bytes(byte_count);

@@ -29,6 +29,8 @@ pub(super) struct WalQueue {
     pub durable_sequence: u64,
     /// No write starts.
     pub is_deferred: bool,
+    /// False while all of `operations` are [surplus](super::surplus) appends that arrived since the last tick.
+    pub is_due: bool,
     outstanding_since_ms: Option<u64>,
     latencies_ms: VecDeque<u64>,
 }
@@ -40,6 +42,7 @@ impl WalQueue {
             self.queued_bytes += entries.iter().map(|entry| entry.data.len()).sum::<usize>();
         }
         self.operations.push(operation);
+        self.is_due = true;
         self.durable_sequence + 1 + u64::from(self.outstanding_since_ms.is_some())
     }
 
@@ -47,10 +50,12 @@ impl WalQueue {
         !self.operations.is_empty() || self.outstanding_since_ms.is_some()
     }
 
-    fn start_write(&mut self, clock: &mut ClusterClock, now_ms: u64) -> Option<Vec<WalOperation>> {
-        if self.is_deferred || self.outstanding_since_ms.is_some() {
+    fn start_write(&mut self, clock: &mut ClusterClock, now_ms: u64, options: &Options) -> Option<Vec<WalOperation>> {
+        let may_wait = !self.is_due && (1..=options.max_bulk_bytes).contains(&self.queued_bytes);
+        if self.is_deferred || may_wait || self.outstanding_since_ms.is_some() {
             return None;
         }
+        self.is_due = false;
         // First, so that no entry is durable without it.
         let time_ms = clock.take_time_to_store(!self.operations.is_empty(), now_ms);
         self.operations.splice(..0, time_ms.map(WalOperation::SetTime));
@@ -235,6 +240,7 @@ impl Context {
         if write_sequence <= self.wal.durable_sequence {
             return self.send(to, message);
         }
+        self.wal.is_due = true;
         let recipient_boot_id = self.peers.get_header(to).boot_id;
         self.deferred.entry(write_sequence).or_default().push(DeferredMessage { to, recipient_boot_id, message });
     }
@@ -260,7 +266,7 @@ impl Context {
     /// Turns the WAL queue and the outbox into outputs.
     pub fn emit_io(&mut self) {
         let now_ms = self.get_now_ms();
-        self.outputs.extend(self.wal.start_write(&mut self.clock, now_ms).map(Output::Write));
+        self.outputs.extend(self.wal.start_write(&mut self.clock, now_ms, &self.options).map(Output::Write));
         let header = Header {
             boot_id: self.boot_id,
             map_version: self.map.version,

@@ -272,6 +272,8 @@ pub struct RaftMessage {
     pub rejection: Option<u64>,
     /// The vote request follows a leadership transfer, and overrides a live leader.
     pub is_transfer: bool,
+    /// The quorum does not need this append, so its recipient need not write it at once.
+    pub is_surplus: bool,
     pub entries: Vec<LogEntry>,
 }
 

@@ -40,6 +40,7 @@ mod shard_set;
 mod snapshot;
 mod snapshot_sender;
 mod successor;
+mod surplus;
 mod task;
 mod transfer;
 mod truncation;
@@ -203,6 +204,7 @@ impl Node {
         for node in self.context.peers.advance_silence(elapsed_ms) {
             self.handle_peer_change(node, false);
         }
+        self.context.wal.is_due = true;
         self.update_health(state_machine);
         self.replicas.update_disk_allowances(state_machine, &mut self.context);
         self.context.update_clock();

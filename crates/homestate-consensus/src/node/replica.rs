@@ -48,6 +48,8 @@ pub(super) struct Replica {
     pub followers: Followers,
     /// The record must be written even if `raft` has no change.
     pub needs_write: bool,
+    /// All that `raft` has ready is from [surplus](super::surplus) appends.
+    is_ready_surplus: bool,
     /// The last whole record that this instance wrote.
     written_record: Option<ReplicaRecord>,
     pub last_write_sequence: u64,
@@ -101,6 +103,7 @@ impl Replica {
             leadership: None,
             followers: Followers::default(),
             needs_write: false,
+            is_ready_surplus: false,
             written_record: None,
             last_write_sequence: 0,
             vote_write_sequence: 0,
@@ -179,6 +182,7 @@ impl Replica {
         if kind == RaftMessageKind::AppendReply {
             context.catch_ups.record_reply(self.shard, from);
         }
+        let is_surplus = (std::mem::take(&mut self.is_ready_surplus) || !self.raft.has_ready()) && message.is_surplus;
         match kind {
             RaftMessageKind::Append => {
                 let payload_bytes = message.get_payload_bytes();
@@ -191,7 +195,10 @@ impl Replica {
                     return;
                 }
                 match self.raft.receive_steady_append(&mut message) {
-                    true => self.synchronize_role(context),
+                    true => {
+                        self.is_ready_surplus = is_surplus;
+                        self.synchronize_role(context);
+                    }
                     false => self.step_raft(message, context),
                 }
             }
@@ -259,6 +266,7 @@ impl Replica {
             return;
         }
         self.recovery.release_log_floor(self.get_last_position());
+        let may_wait = std::mem::take(&mut self.is_ready_surplus) && !self.needs_write && !context.wal.is_due;
         loop {
             self.submit_requests(context);
             if !self.raft.has_ready() && !self.needs_write {
@@ -285,6 +293,7 @@ impl Replica {
             }
             self.complete_requests(context);
         }
+        context.wal.is_due &= !may_wait;
         self.complete_requests(context);
         if self.raft.get_log().get_first_cached_index() <= self.applied_index {
             let needed_index = self.followers.get_lowest_live_index(&self.raft);
@@ -314,7 +323,8 @@ impl Replica {
         }
     }
 
-    fn send_raft_message(&mut self, message: RaftMessage, write_sequence: u64, context: &mut Context) {
+    fn send_raft_message(&mut self, mut message: RaftMessage, write_sequence: u64, context: &mut Context) {
+        message.is_surplus = self.is_append_surplus(&message, context);
         let node = message.to.get_node();
         let is_large = self.followers.track_large_append(&self.raft, &message, context);
         let is_catch_up = message.get_payload_bytes() > context.options.max_message_bytes / CATCH_UP_APPEND_DIVISOR

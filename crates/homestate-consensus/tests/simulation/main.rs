@@ -20,5 +20,6 @@ mod returning_nodes;
 mod rollbacks;
 mod scale;
 mod stale_maps;
+mod surplus;
 mod two_voters;
 mod witnesses;

@@ -48,6 +48,7 @@ pub fn read_message(shard: ShardId, message: eraftpb::Message) -> Option<RaftMes
         commit: LogPosition { term: message.commit_term, index: message.commit },
         rejection: message.reject.then_some(message.reject_hint),
         is_transfer: message.context == raft::CAMPAIGN_TRANSFER,
+        is_surplus: false,
         entries: message.entries.into_iter().map(read_entry).collect(),
     })
 }

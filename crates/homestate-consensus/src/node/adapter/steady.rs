@@ -29,6 +29,7 @@ impl RaftGroup {
             commit: LogPosition { term: 0, index: self.get_commit_index() },
             rejection: None,
             is_transfer: false,
+            is_surplus: false,
             entries: Vec::new(),
         }
     }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use homestate_core::{
-    ActorId, Cursor, Position, Version,
+    ActorId, Cursor, DeviceId, Position, Version,
     knowledge::EpochHistory,
     log::{ActorEntry, LiveWrite},
     record::Record,
@@ -49,6 +49,8 @@ pub(super) struct ReaderState {
     pub omitted_values: Option<FxHashMap<Version, OmittedValue>>,
     pub user_lookup_count: usize,
     pub decoded_records: DecodedRecords,
+    /// The writes that scans have found, each with its device and time, by which a refusal names their authors.
+    pub scanned_origins: Vec<(Position, DeviceId, i64)>,
 }
 
 pub struct LogCache {

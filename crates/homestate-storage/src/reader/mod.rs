@@ -48,6 +48,9 @@ use crate::{
     storage::Node,
 };
 
+/// The later ones are kept, because a refusal names the last write to a key.
+const MAX_SCANNED_ORIGIN_COUNT: usize = 1024;
+
 /// Refers to one household on this node. It is cheap to clone and to keep: it holds no cache.
 ///
 /// It stops working when the household is deleted or its shard is replaced by a snapshot.
@@ -234,6 +237,10 @@ impl ItemView for HouseholdReader<'_> {
 
     fn find_write_origin(&mut self, position: Position) -> homestate_core::Result<Option<(DeviceId, i64)>> {
         self.read(|log| {
+            let mut scanned_origins = log.reader_state.scanned_origins.iter();
+            if let Some(&(_, device, timestamp_ms)) = scanned_origins.rfind(|(other, ..)| *other == position) {
+                return Ok(Some((device, timestamp_ms)));
+            }
             let Some((record, files)) = log.find_record(position, Columns::Keys)? else { return Ok(None) };
             record.load_keys(files)?;
             let entry = record.find_entries(|other, _| other == position).next();
@@ -269,7 +276,8 @@ impl ItemView for HouseholdReader<'_> {
         let is_filterable = selectors.prefixes.is_empty() && !selectors.keys.iter().any(|key| is_system_key(key));
         let hashes = LazyCell::new(|| Vec::from_iter(selectors.keys.iter().map(|key| KeyHash::new(key))));
         self.read(|log| {
-            log.visit_records(after, Columns::Keys, |record, files| {
+            let mut origins = std::mem::take(&mut log.reader_state.scanned_origins);
+            let result = log.visit_records(after, Columns::Keys, |record, files| {
                 if is_filterable && record.has_summary() && !hashes.iter().any(|hash| record.may_contain(*hash)) {
                     return Ok(true);
                 }
@@ -278,10 +286,16 @@ impl ItemView for HouseholdReader<'_> {
                 {
                     if entry.header.operation != Operation::Retire {
                         visit(entry.header.key, entry.header.version, Some(position));
+                        if origins.len() == MAX_SCANNED_ORIGIN_COUNT {
+                            origins.drain(..MAX_SCANNED_ORIGIN_COUNT / 2);
+                        }
+                        origins.push((position, entry.header.device, entry.header.timestamp_ms));
                     }
                 }
                 Ok(true)
-            })
+            });
+            log.reader_state.scanned_origins = origins;
+            result
         })
     }
 }

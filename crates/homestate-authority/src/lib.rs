@@ -45,14 +45,16 @@ mod summary_scheduler;
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use homestate_core::{
-    Cursor, DeviceId, EpochId, Error, Position, Principal, Result, Role, contract, escrow,
+    Cursor, DeviceId, EpochId, Error, Position, Principal, Result, Role, Version, contract, escrow,
     log::HouseholdLog,
     record::Append,
     restore::{ArchiveProgress, DEFAULT_STORE_IDLE_TIMEOUT_MS},
     view::ItemView,
     wire::Message,
 };
+use rustc_hash::FxHashMap;
 
 use self::{
     household::Household,
@@ -87,6 +89,8 @@ pub struct Authority {
     /// Loaded by the first round.
     household: Option<Household>,
     item_cache: ItemCache,
+    /// See [`Self::take_uploaded_system_values`].
+    uploaded_system_values: FxHashMap<Version, Bytes>,
     is_evaluation_requested: bool,
     /// The head that the log has once the round in flight has committed.
     expected_head: Option<Cursor>,
@@ -114,6 +118,7 @@ impl Authority {
             sessions: BTreeMap::new(),
             household: None,
             item_cache: ItemCache::default(),
+            uploaded_system_values: FxHashMap::default(),
             is_evaluation_requested: false,
             expected_head: None,
             last_head: Cursor::default(),
@@ -333,6 +338,7 @@ impl Authority {
         household.summary_scheduler.record_head(&mut overlay, self.summary_age_ms)?;
         quota_enforcer.record_round(&overlay);
         (self.quota_enforcer, self.item_cache) = (quota_enforcer, overlay.take_item_cache()?);
+        self.uploaded_system_values = std::mem::take(&mut overlay.system_values);
         let (expected_head, append) = (overlay.get_knowledge()?.cursor, overlay.finish());
         // A `Welcome` states only committed facts, which hold even if this leader has been deposed.
         if append.is_none()
@@ -345,6 +351,12 @@ impl Authority {
         }
         self.expected_head = Some(expected_head);
         Ok(Some(append.map_or(Round::Barrier, Round::Append)))
+    }
+
+    /// Returns the values of the system writes that the round just prepared has ingested, so that a reader of its append
+    /// need not decompress the uploads again.
+    pub fn take_uploaded_system_values(&mut self) -> FxHashMap<Version, Bytes> {
+        std::mem::take(&mut self.uploaded_system_values)
     }
 
     /// Releases the replies of the round in flight. Fails if `log` does not end where the round

@@ -2,11 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DeviceId, Error, Result,
+    DeviceId, Error, Result, Version,
     batch::{Operation, find_entries},
     item::Item,
     membership::DeviceRecord,
@@ -99,7 +101,12 @@ impl Event {
 
 /// Returns what the cloud service learns of `append`, which follows the log of `view`. The change of the items comes
 /// first, then the actions in the order of their first writes, and then the effects that a device's removal ends.
-pub fn derive_events(view: &mut dyn ItemView, append: &Append) -> Result<Vec<Event>> {
+/// An action's record is decompressed only if `known_values` lacks it.
+pub fn derive_events(
+    view: &mut dyn ItemView,
+    append: &Append,
+    known_values: &FxHashMap<Version, Bytes>,
+) -> Result<Vec<Event>> {
     let mut events = Vec::from_iter(has_item_change(view, append)?.then_some(Event::HOUSEHOLD_CHANGED));
     let (mut indexes, mut actions) = (BTreeMap::new(), Vec::new());
     for Record { positions, batch } in append.records.iter().filter(|record| record.batch.keys.has_system_key()) {
@@ -116,6 +123,9 @@ pub fn derive_events(view: &mut dyn ItemView, append: &Append) -> Result<Vec<Eve
                 actions.push((item.clone(), item));
             }
             entry.header.apply_to(&mut actions[index].1.versions, positions.get_position(entry.index), || {
+                if let Some(value) = known_values.get(&entry.header.version) {
+                    return Ok(value.clone());
+                }
                 read_value.get_or_insert_with(|| batch.values.build_stored_reader())(entry.value_range.clone())
             })?;
         }

@@ -35,7 +35,8 @@ impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> 
         let is_deferrable = self.authority.is_input_deferrable();
         let (round, events) = io.with_log(|log| match self.authority.prepare_round(log, shard_time_ms)? {
             Some(Round::Append(append)) => {
-                derive_events(log, &append).map(|events| (Some(Round::Append(append)), events))
+                let known_values = self.authority.take_uploaded_system_values();
+                derive_events(log, &append, &known_values).map(|events| (Some(Round::Append(append)), events))
             }
             round => Ok((round, Vec::new())),
         })?;

@@ -62,15 +62,21 @@ impl Queued {
         else {
             return Ok(false);
         };
+        // For a `fresh_from` the gate would open a wait, and return the submission without it.
+        let stored = system::read_value(replica, POLICY_KEY, StoredPolicy::merge)?;
+        let terms = stored.as_ref().and_then(|stored| stored.policy.get_kind(&submission.kind));
+        let mut can_overtake =
+            submission.fresh_from.is_empty() && terms.is_none_or(|terms| terms.fresh_from.is_empty());
         // The scan says nothing about a write that the reader had seen and this replica lacks.
         for (knowledge, _) in &submission.reads.groups {
-            if !has_seen(replica, knowledge)? {
-                self.overtaking_limit = None;
-                return Ok(false);
-            }
+            can_overtake = can_overtake && has_seen(replica, knowledge)?;
         }
-        attempt.overtaking_cursor = Some(cursor);
-        Ok(true)
+        if can_overtake {
+            attempt.overtaking_cursor = Some(cursor);
+        } else {
+            self.overtaking_limit = None;
+        }
+        Ok(can_overtake)
     }
 
     pub fn get_request_id(&self) -> Option<u64> {

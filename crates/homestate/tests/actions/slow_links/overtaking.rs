@@ -4,7 +4,10 @@ use homestate::{
     Write,
     action::{ActionState, ActionWrite, Outcome, Timestamp},
 };
-use homestate_core::{contract::Request, view::ItemView};
+use homestate_core::{
+    contract::{Request, list_sync_wait_ids},
+    view::ItemView,
+};
 
 use super::{timed::*, *};
 
@@ -191,6 +194,17 @@ fn overtaking_action_follows_a_pending_refund_that_it_needs() {
     timed.run_until(|timed| timed.world.get_status(LAPTOP, "trip").state != ActionState::Held);
     assert_committed(&timed.world.get_status(LAPTOP, "trip"));
     assert_eq!(timed.world.get_budget().spent, 80);
+}
+
+#[test]
+fn action_with_fresh_from_opens_no_wait_ahead_of_the_import() {
+    let mut timed = start_import([HUB_LINK; 2], 100);
+    let action = build_planned_booking(&timed, LAPTOP, "trip", "rule/");
+    timed.world.get_store(LAPTOP).submit_action(Action { fresh_from: vec![get_device_id(WATCH)], ..action }).unwrap();
+    timed.wake_devices();
+    timed.run_for(100);
+    assert!(list_sync_wait_ids(&mut timed.world.log, get_device_id(WATCH)).unwrap().is_empty());
+    timed.run_until(|timed| timed.world.get_status(LAPTOP, "trip").reason == Some(Reason::FreshFrom));
 }
 
 #[test]

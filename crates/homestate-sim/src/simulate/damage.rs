@@ -135,6 +135,7 @@ impl Household {
 
     /// Submits each held action again whose status asks for that, because damage has destroyed its content.
     pub(super) fn resubmit_destroyed_actions(&mut self, cloud: &mut Cloud, index: usize) -> Result<()> {
+        self.cancel_incomplete_actions(index)?;
         let device = &self.devices[index];
         let held = device.held.keys().filter(|id| device.damage_ns.is_none() && device.forgotten_actions.contains(id));
         for id in Vec::from_iter(held.copied()) {

@@ -40,6 +40,8 @@ pub struct Family {
     actions: Vec<(history::ActionId, DeviceId)>,
     /// The earlier actions of each action's group or sequence.
     predecessors: BTreeMap<history::ActionId, Vec<history::ActionId>>,
+    /// The actions of each action's group, or its predecessors if it has none.
+    required_actions: BTreeMap<history::ActionId, Vec<history::ActionId>>,
     have_orphans_expired: bool,
     /// The actions whose `not_before` has not come, each with the time of its submission.
     schedules: Vec<(history::ActionId, u64, Timestamp)>,
@@ -108,15 +110,16 @@ impl Client<'_> {
         Ok((action, description))
     }
 
-    /// Submits a group or a sequence, and returns the ids of its actions.
-    fn submit_related_actions(&mut self, not_before: Option<Timestamp>) -> Result<Vec<history::ActionId>> {
+    /// Submits a group or a sequence, and returns the ids of its actions and whether they are a group.
+    fn submit_related_actions(&mut self, not_before: Option<Timestamp>) -> Result<(Vec<history::ActionId>, bool)> {
         self.device.revision += 1;
         let group_id = self.workload.generate_id().to_string();
         let shared_key = format!("{PROTECTED_PREFIX}trip/{group_id}");
         let plans = (0..self.random.random_range(1..5)).map(|_| self.plan_related_action(&shared_key, not_before));
         let (mut actions, descriptions): (Vec<_>, Vec<_>) = plans.collect::<Result<_>>()?;
         let ids = Vec::from_iter(descriptions.iter().map(|description| description.id));
-        if self.random.random() {
+        let is_group = self.random.random();
+        if is_group {
             self.history.record(Operation::Group { actions: ids.clone() });
             let group = ActionGroup { group_id, actions };
             self.device.store.submit_group(group.clone())?;
@@ -134,7 +137,7 @@ impl Client<'_> {
             self.device.submitted.push((action.clone(), description.clone()));
             self.submit_action(action, description)?;
         }
-        Ok(ids)
+        Ok((ids, is_group))
     }
 }
 
@@ -149,9 +152,12 @@ impl Household {
         let (not_before, start_ns) =
             (delay_ms.map(|delay_ms| Timestamp(cloud.get_wall_time_ms() + delay_ms)), self.history.read_clock_ns());
         let device = self.devices[index].get_id();
-        let ids = self.build_client(cloud, index, fresh_device).submit_related_actions(not_before)?;
+        let (ids, is_group) = self.build_client(cloud, index, fresh_device).submit_related_actions(not_before)?;
         for (predecessor_count, &id) in ids.iter().enumerate() {
             self.family.predecessors.insert(id, ids[..predecessor_count].to_vec());
+            self.family
+                .required_actions
+                .insert(id, ids[..if is_group { ids.len() } else { predecessor_count }].to_vec());
             self.family.actions.push((id, device));
             self.family.schedules.extend(not_before.map(|time| (id, start_ns, time)));
         }
@@ -216,6 +222,24 @@ impl Household {
         Ok(())
     }
 
+    /// Cancels each held action that needs one which a repair has reported as lost. A restore has made the application
+    /// forget that one, or it would have submitted it again.
+    pub(super) fn cancel_incomplete_actions(&mut self, index: usize) -> Result<()> {
+        let (device, outcomes) = (&mut self.devices[index], &mut self.history.outcomes);
+        for (id, request_id) in device.held.iter().filter(|_| device.damage_ns.is_none()) {
+            let is_lost = |required: &history::ActionId| {
+                outcomes.has_destroyed_document(*required)
+                    && device.store.get_action_status(&required.to_string()).is_err()
+            };
+            if self.family.required_actions.get(id).is_some_and(|required| required.iter().any(is_lost)) {
+                outcomes.record_cancellation(*id);
+                device.store.cancel_action(request_id)?;
+                device.revision += 1;
+            }
+        }
+        device.record_decisions(&mut self.history)
+    }
+
     /// Reports whether a store still has the entry of the action. Its copy shows `unknown` before the effect starts.
     fn may_start_effect(&self, id: history::ActionId) -> Result<bool> {
         let mut has_entry = false;
@@ -225,7 +249,7 @@ impl Household {
         Ok(has_entry)
     }
 
-    /// Returns the held actions if each depends on an orphaned effect or a lost action, so that only its expiry ends it.
+    /// Returns the held actions if each depends on an orphaned effect, which only its expiry ends.
     pub(super) fn list_blocked_actions(&self) -> Result<Option<Vec<history::ActionId>>> {
         let mut ids = Vec::new();
         for device in &self.devices {
@@ -246,14 +270,7 @@ impl Household {
         if self.family.have_orphans_expired || self.devices[0].store.is_repairing() {
             return Ok(None);
         }
-        let mut orphans = self.list_orphaned_effects()?;
-        for &(id, device) in &self.family.actions {
-            // The repair has reported it, and an application that a restore has made forget it cannot submit it again.
-            let is_lost = self.history.outcomes.has_destroyed_document(id)
-                && !self.may_start_effect(id)?
-                && find_status(&self.devices[0].store, &ActionId::new(&id.to_string(), device))?.is_none();
-            orphans.extend(is_lost.then_some(id));
-        }
+        let orphans = self.list_orphaned_effects()?;
         let is_blocked = |id| self.family.predecessors[id].iter().any(|predecessor| orphans.contains(predecessor));
         Ok(ids.iter().all(is_blocked).then_some(ids))
     }

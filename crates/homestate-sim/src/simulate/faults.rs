@@ -85,7 +85,8 @@ impl Household {
                 self.build_client(cloud, index, fresh_device).run_operation()?;
             }
             // A later action must not declare a read of the keys that the history omits.
-            let has_omitted_keys = self.kinds.contains(Kind::Family) || self.kinds.contains(Kind::Erasure);
+            let has_omitted_keys =
+                [Kind::Family, Kind::Erasure, Kind::Policy].into_iter().any(|kind| self.kinds.contains(kind));
             self.devices[index].reads.retain(|read| !(has_omitted_keys && read.token.read.get_name().is_empty()));
         }
         if self.kinds.contains(Kind::Service) && self.random.random_bool(0.05) {

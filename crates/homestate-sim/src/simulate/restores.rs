@@ -163,7 +163,12 @@ impl Scenario {
         }
         self.count_event("archive.gap");
         self.restore_scope(RestoreScope::ClusterWithGap)?;
-        self.households.iter_mut().try_for_each(|household| household.record_gap(&mut self.cloud))
+        for household in &mut self.households {
+            household.record_gap(&mut self.cloud)?;
+            // The cloud service reports nothing, so the hold ends without the decisions that no store has received.
+            household.record_waiver(&mut self.cloud, Some(homestate::DeviceId::CLOUD), false)?;
+        }
+        Ok(())
     }
 
     pub(super) fn restore_cloud(&mut self) -> Result<()> {

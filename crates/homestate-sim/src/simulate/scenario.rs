@@ -224,8 +224,7 @@ impl Scenario {
             self.run_until("the change of the period", Household::poll_full_sync)?;
         }
         if self.households.iter().try_fold(false, |is_found, household| {
-            let has_blocked_action = household.list_blocked_actions()?.is_some_and(|ids| !ids.is_empty());
-            anyhow::Ok(is_found || has_blocked_action || !household.list_orphaned_effects()?.is_empty())
+            anyhow::Ok(is_found | !household.list_orphaned_effects()?.is_empty())
         })? {
             self.count_event("cloud.expiry_of_orphaned_effects");
             self.households.iter_mut().try_for_each(Household::expire_blocked_actions)?;

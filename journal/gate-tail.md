@@ -30,6 +30,12 @@ The figures are from `tests/simulation/region_loss.rs` and `congestion.rs`, in s
 | | Terms if every node's queue stalls every 5 s | 92 | 96 | |
 | A transfer repeats its request at each tick | Until a node with 50% loss leads nothing, worst of 24 seeds | 12 s | 5 s | |
 
+The second row's "before" also lacks the first change.
+
+| An overloaded node's handshakes | Change |
+|---|---|
+| An online device's new connection shared a queue with the returning devices | A device that was caught up within 20 s and has something to send offers `homestate-urgent` in ALPN. Those handshakes go first, in up to three of four grants, and are shed last |
+
 A node that no longer needs a peer now says so. Before, that peer reported it as lost.
 
 Two designs of the window failed:
@@ -40,3 +46,8 @@ Two designs of the window failed:
 | Each follower records its unanswered append | 37, and some shards never returned | A duplicate probe freed the slot early, and the steady path's replies never did |
 
 A fixed rate was not built: no one rate suits both a LAN and a shared link between regions.
+
+## On real machines
+
+The simulation has no CPU, tunnel or devices, and the first cause needs about 72 servers to show. So the question for several machines is: **at the million's load on
+each machine, do a region's loss and return now cause few needless elections, and no online gate wait over 2 s?** A third of that run has 72 servers.

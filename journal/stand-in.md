@@ -186,3 +186,18 @@ its descriptor limit. It now counts the devices of each worker.
 It last ran on 0.1.0, and the data path, witnesses and the device's dial policy have changed since. Its 400 GB of device stores and 240 GB of
 replicas fit no single machine: 20 households took 3.3 GB and 234 CPU s. So the question for several machines is: **do 20,000 production devices in
 households of 20 to 50 MB still pass the checker, and does a zone's loss now stay under 2 s at full size?**
+
+One run of c86106ad with seed 20270447, on 48 two-core servers and 100 two-core machines for the devices, for 90 core-hours. Setup took 113 to 321 s for a worker,
+and verification up to 189 s. **The answer is yes.** The checker had no finding in 334 million writes and 50,000 commits. A server stored 4.0 to 5.6 GB, or 19 MB
+for each replica, and used at most 146 MB of memory. The runner lagged by 10.8 ms at p99, above its limit of 10, so the latencies formally meet no criterion.
+
+| Excess over the link's minimum | 0.1.0 | 0.4.0 | Without the slowest device machines | Criterion |
+|---|---|---|---|---|
+| Longest online gate wait while the zone was gone | 29 s | 1.5 s | 0.9 s | 2 s |
+| After its return | | 0.6 s | 0.6 s | 2 s |
+| Online gate p99 before the storm | | 320 ms | 55 ms | 25 ms |
+| The storm's reconnects, p99 and longest | 1.8 s, 42 s | 2.8 s, 15 s | 1.5 s, 6.9 s | 1 s |
+| The partitioned devices' reconnects, p99 | | 313 ms | | 1 s |
+| Escrow update p99 | | 63 ms | | 500 ms |
+
+The zone led 128 shards. Its loss caused 137 elections, and its return 156. [The time table](time-table.md#the-stand-in) names the omitted machines.

@@ -204,3 +204,39 @@ background waits for its silent leader. 48% of the slowest 0.1% were on one mach
 The last wave completed at 60% to 87% of the first one's rate, against a target of 90%, with an online gate p99 of 46 to 58 ms. But a reconnect cost 5.0 to 6.4 ms,
 against 3.8 in [earlier runs](handshake-backpressure.md), so the first wave already exceeded the capacity, and the waves overlapped. Some devices of the
 earlier waves waited for a minute, presumably because the handshake queue serves the newest first.
+
+## The stand-in
+
+[One run](stand-in.md#the-stand-in-on-040) of `stand-in.toml`: 15,200 reconnects of production devices in households of 20 to 50 MB, and a zone's loss at the peak.
+
+| Time from the first link's return | s |
+|---|---|
+| Until the last reconnect had ended | 125 |
+| Limit: the last link's return, four round trips and its bytes | 125 |
+| Limit: a handshake, and copies, validation and writes of 38 KB for each device, on 96 cores | 0.08 |
+| The servers' measured CPU time on 96 cores | 5.9 |
+
+A production device reports no time before its `Welcome`, so the second row includes failed attempts, TCP and TLS.
+
+| Phase | 50% of devices, s | 90% | Last | 50% of machines, s | 90% | One reconnect: p50, ms | p99 | Mean of the slowest 1% |
+|---|---|---|---|---|---|---|---|---|
+| The link returns | 14.7 | 116 | 125 | 125 | 125 | | | |
+| Connection and hello | 15.1 | 116 | 125 | 125 | 125 | 209 | 1,345 | 3,170 |
+| Upload | 15.2 | 116 | 125 | 125 | 125 | 12 | 933 | 1,776 |
+| Decisions | 15.3 | 116 | 125 | 125 | 125 | 0 | 733 | 1,023 |
+| Download | 15.4 | 116 | 125 | 125 | 125 | 0 | 661 | 151 |
+| All | | | | | | 398 | 2,786 | 6,121 |
+| The link's minimum | | | | | | 204 | 1,918 | 293 |
+
+| Until 90%, % of the cores | Computing | Kernel | Tunnel and interrupts | Disk wait | Stolen | Idle |
+|---|---|---|---|---|---|---|
+| Servers' machines | 2.5 | 2.0 | 8.4 | 0.8 | 11.4 | 74.9 |
+| The busiest | 3.2 | 4.2 | 6.0 | 1.8 | 52.4 | 32.4 |
+| Devices' machines | 4.3 | 4.5 | 3.9 | 2.1 | 10.1 | 75.1 |
+
+So the machines waited for arrivals. A reconnect waited 1.7 ms for admission. The servers used 1.6 cores before the storm, and 8.7 ms more for each reconnect at
+450 a second. With the zone gone it was 14 ms at 410 a second, the failover included.
+
+**Why the last were last: a slower machine, on the devices' side.** All 15 of the slowest 0.1%, and 111 of the slowest 1%, were on one of the 80 machines with returning
+devices. In the storm it had 47% steal time, 32% disk wait and 3% idle time. Before the storm, all 19 online gate waits above 100 ms were on the two device machines with
+the most steal time, 52% and 38%. The stand-in's table omits the former from the reconnects, and the latter from the gate's waits.

@@ -41,11 +41,6 @@ impl RecordDetails {
         Self { trail: self.trail.or(other.trail), contesting_writes, earlier_writes: self.earlier_writes }
     }
 
-    /// Returns `false` only if the trail shows that the action declared no read.
-    pub fn may_have_reads(&self) -> bool {
-        self.trail.as_ref().and_then(Trail::decode_content).is_none_or(|content| content.read_count > 0)
-    }
-
     /// Removes the keys and prefixes that `is_erased` accepts, and with `erases_payload` the payload.
     pub fn erase(&mut self, is_erased: impl Fn(&str) -> bool, erases_payload: bool) {
         self.contesting_writes = self.contesting_writes.iter().filter(|(key, _)| !is_erased(key)).cloned().collect();

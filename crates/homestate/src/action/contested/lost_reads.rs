@@ -158,11 +158,10 @@ impl Watches {
         for request_id in request_ids.into_iter().filter(|request_id| !has_reads(request_id)) {
             let record = get_record_or_hold(transaction, &ActionId::new(&request_id, device))?;
             let record = record.filter(|record| record.position >= min_decision_position && !was_examined(record));
-            let may_be_contested =
-                record.filter(|record| record.details.may_have_reads()).is_some_and(|record| match record.decision {
-                    Decision::Committed(commit) => commit.contest == ContestState::Uncontested,
-                    decision => matches!(decision, Decision::Held(_)),
-                });
+            let may_be_contested = record.is_some_and(|record| match record.decision {
+                Decision::Committed(commit) => commit.contest == ContestState::Uncontested,
+                decision => matches!(decision, Decision::Held(_)),
+            });
             if may_be_contested {
                 let reads = ReadSet { groups: vec![(Knowledge::default(), build_universal_reads().into())] };
                 watches.push(Watch { request_id, reads, position, kind: WatchKind::WithoutReads, committed_at: now });

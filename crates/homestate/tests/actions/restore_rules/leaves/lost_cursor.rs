@@ -230,14 +230,3 @@ fn a_leaf_does_not_wait_for_a_store_whose_report_is_incomplete() {
     world.send_as_operator(Request::Restore(restore::Request::OverrideHold)).unwrap();
     assert_refused(&world.submit_and_sync(LAPTOP, build_keyed_booking("second", "trip")), Reason::Duplicate);
 }
-
-#[test]
-fn a_repair_does_not_contest_a_leafs_commit_that_has_no_reads() {
-    let mut world = create_world();
-    assert_committed(&world.submit_and_sync(WATCH, build_keyed_booking("first", "trip")));
-    world.damage_device(WATCH, |_| {});
-    [WATCH, WATCH].into_iter().for_each(|index| world.sync(index));
-    assert_committed(&world.submit_and_sync(WATCH, build_keyed_booking("second", "hotel")));
-    world.sync(WATCH);
-    assert_eq!(["first", "second"].map(|request_id| world.get_status(WATCH, request_id).contested), [false; 2]);
-}

@@ -4,21 +4,21 @@
 use std::collections::BTreeSet;
 
 use super::{
-    ACTION_PREFIX, ActionId, ActionRecord, Cause, Decision, HoldIndex, Reason, get_policy, get_record,
+    ACTION_PREFIX, ActionId, ActionRecord, Cause, Decision, HoldIndex, Reason, Submission, get_policy, get_record,
     get_record_or_hold, hold::get_content, outbox, permit::skip_stopped_effect, resume::refuse_action, success_writes,
     watch, write_record,
 };
 use crate::{
-    Error, Principal, Result,
+    Error, Position, Principal, Result,
     delegation::Delegation,
-    erasure::Erasures,
+    erasure::{DeletedScope, Erasures},
     item::Item,
     limits,
     model::lost_report::LOST_REPORT_PREFIX,
     request::Context,
     scope::{self, ScopeId},
     system,
-    token::{ReadSet, is_under_prefix},
+    token::{Read, ReadSet, Selector, is_under_prefix},
     view::ItemView,
 };
 
@@ -152,6 +152,41 @@ impl ErasedRange<'_> {
         }
         Ok(false)
     }
+}
+
+pub fn is_in_deleted_scope(view: &mut dyn ItemView, request_id: &str) -> Result<bool> {
+    let Some(id) = ScopeId::from_name(request_id) else { return Ok(false) };
+    Ok(DeletedScope::load(view, id)?.is_some())
+}
+
+/// Returns the cause with which the gate refuses `submission` because of `erasures`.
+pub fn find_erasure_cause(
+    view: &mut dyn ItemView,
+    submission: &Submission,
+    erasures: &Erasures,
+) -> Result<Option<Cause>> {
+    if is_in_deleted_scope(view, &submission.request_id)? {
+        return Ok(Some(Cause::new(Reason::Cancelled, "the action's scope was deleted")));
+    }
+    for (seen, reads) in &submission.reads.groups {
+        let is_stale = |read: &Read| {
+            !matches!(read.selector, Selector::Key { is_absent: true, .. })
+                && !Delegation::is_declaration(read)
+                && erasures.covers(read.get_name(), seen.cursor.position)
+        };
+        // A cursor of a lost log says nothing about the positions of this one.
+        if reads.iter().any(is_stale) && view.contains_cursor(seen.cursor)? {
+            return Ok(Some(Cause::new(Reason::StaleRead, ERASED_READ_DETAIL)));
+        }
+    }
+    Ok(None)
+}
+
+/// As [`find_erasure_cause`], for the erasures of `view`.
+pub(super) fn find_logged_erasure_cause(view: &mut dyn ItemView, submission: &Submission) -> Result<Option<Cause>> {
+    let position = submission.reads.groups.iter().map(|(seen, _)| seen.cursor.position).min();
+    let erasures = Erasures::load_after(view, position.unwrap_or(Position::MAX))?;
+    find_erasure_cause(view, submission, &erasures)
 }
 
 /// Removes from a new refusal the names of those `reads` that precede their erasure, which the log would otherwise regain.

@@ -8,7 +8,7 @@ use super::{
     Permit, Predecessors, Reason, Relations, Spend, Submission, Transition,
     approval::{StoredVerdict, await_approval},
     checks::{PolicyEvaluation, build_expiry_cause, find_changed_state, find_flagged_reads},
-    erasure::clear_refusal,
+    erasure::{clear_refusal, find_logged_erasure_cause},
     get_lost_commit,
     group::evaluate_group,
     hold::{self, Condition, Content, HoldIndex, IndexEntry},
@@ -232,6 +232,20 @@ impl<'a> Evaluation<'a> {
 
     /// Runs the checks of an undecided action in order, and returns `None` if only its debit remains.
     pub fn check_contract(&self, context: &mut Context<'_>, waits: &mut SyncWaits) -> Result<Option<CheckResult>> {
+        let result = self.run_checks(context, waits)?;
+        // These holds precede the check of the reads, and would keep an erased key in the log until their end.
+        if let Some(CheckResult::Hold(
+            Cause { reason: Reason::Scheduled | Reason::Dependency | Reason::FreshFrom, .. },
+            _,
+        )) = result
+            && let Some(cause) = find_logged_erasure_cause(context.transaction, &self.input.content.submission)?
+        {
+            return Ok(Some(CheckResult::Refuse(cause)));
+        }
+        Ok(result)
+    }
+
+    fn run_checks(&self, context: &mut Context<'_>, waits: &mut SyncWaits) -> Result<Option<CheckResult>> {
         let Self { input: GateInput { id, content, .. }, terms, .. } = self;
         let (submission, refuse) = (&content.submission, |cause| Ok(Some(CheckResult::Refuse(cause))));
         let hold = |cause, condition| Ok(Some(CheckResult::Hold(cause, condition)));

@@ -39,7 +39,7 @@ pub use self::{
         announce_store, answer_sync_waits, clamp_store_sync_times, has_had_copies, has_pending_store_record,
         have_stores_coexisted, record_store_sync,
     },
-    erasure::{ERASED_READ_DETAIL, ErasedRange, check_erasure_permission},
+    erasure::{ERASED_READ_DETAIL, ErasedRange, check_erasure_permission, find_erasure_cause, is_in_deleted_scope},
     gate::has_outdated_executor,
     group::build_group_failure,
     hold::{

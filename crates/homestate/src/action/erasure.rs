@@ -1,12 +1,10 @@
 //! Removes erased keys from the reads that the device keeps of its actions.
 
 use homestate_core::{
-    contract::{Cause, ERASED_READ_DETAIL, Reason, Submission},
-    delegation::Delegation,
-    erasure::{DeletedScope, Erasures, list_deleted_scopes},
+    contract::find_erasure_cause,
+    erasure::{Erasures, list_deleted_scopes},
     scope::ScopeId,
-    token::{Read, ReadSet, Selector},
-    view::ItemView,
+    token::ReadSet,
 };
 
 use super::{
@@ -17,40 +15,12 @@ use super::{
     lost_submissions::has_erased_entry,
     progress::{mark_contested_actions, refuse_if_unsent},
 };
-use crate::{Result, Store, StoreTransaction};
+use crate::{Result, Store};
 
 /// Reports whether a later erasure has a key or a prefix of `reads`.
 pub(super) fn has_erased_read(reads: &ReadSet, erasures: &Erasures) -> bool {
     let mut groups = reads.groups.iter();
     groups.any(|(seen, group)| group.iter().any(|read| erasures.covers(read.get_name(), seen.cursor.position)))
-}
-
-pub(super) fn is_in_deleted_scope(transaction: &mut StoreTransaction<'_>, request_id: &str) -> Result<bool> {
-    let Some(id) = ScopeId::from_name(request_id) else { return Ok(false) };
-    Ok(DeletedScope::load(transaction, id)?.is_some())
-}
-
-/// Returns the cause with which the gate would refuse `submission` because of `erasures`.
-fn find_erasure_cause(
-    transaction: &mut StoreTransaction<'_>,
-    submission: &Submission,
-    erasures: &Erasures,
-) -> Result<Option<Cause>> {
-    if is_in_deleted_scope(transaction, &submission.request_id)? {
-        return Ok(Some(Cause::new(Reason::Cancelled, "the action's scope was deleted")));
-    }
-    for (seen, reads) in &submission.reads.groups {
-        let is_stale = |read: &Read| {
-            !matches!(read.selector, Selector::Key { is_absent: true, .. })
-                && !Delegation::is_declaration(read)
-                && erasures.covers(read.get_name(), seen.cursor.position)
-        };
-        // A cursor of a lost log says nothing about the positions of this one.
-        if reads.iter().any(is_stale) && transaction.contains_cursor(seen.cursor)? {
-            return Ok(Some(Cause::new(Reason::StaleRead, ERASED_READ_DETAIL)));
-        }
-    }
-    Ok(None)
 }
 
 /// An action that waits for a handler would otherwise keep its erased keys or its payload until it expires.

@@ -2,7 +2,9 @@
 
 use homestate_core::contract::{ContentHash, JsonText, Submission, is_same_content};
 
-use super::{coordinator::Step, erasure::is_in_deleted_scope};
+use homestate_core::contract::is_in_deleted_scope;
+
+use super::coordinator::Step;
 use crate::{Result, StoreTransaction};
 
 const DOCUMENT_PREFIX: &str = "payload/";

@@ -161,3 +161,18 @@ fn restore_keeps_a_schedule_and_its_hold_postpones_a_due_one() {
         assert_eq!((world.get_budget().spent, contract::get_outbox(&mut world.log).unwrap().len()), (1, 2));
     }
 }
+
+#[test]
+fn action_that_arrives_after_the_erasure_of_its_read_is_refused_at_once_and_leaves_no_key() {
+    let mut world = World::create();
+    world.put_from_cloud("health/pulse", "70");
+    world.sync(LAPTOP);
+    let reads = vec![world.get_store(LAPTOP).get("health/pulse").unwrap().token];
+    let erasure = homestate_core::erasure::Request::Erase { id: 1, prefix: "health/".into() };
+    world.send_as_operator(homestate_core::request::Request::Erasure(erasure)).unwrap();
+    let action = schedule(&world, MONTH_MS, Action { reads, ..Action::new("visit", "book") });
+    assert_refused(&world.submit_and_sync(LAPTOP, action), Reason::StaleRead);
+    for item in world.log.list_items("\0", None, usize::MAX).unwrap() {
+        assert!(item.iter_values().all(|value| !String::from_utf8_lossy(value).contains("pulse")), "{:?}", item.key);
+    }
+}

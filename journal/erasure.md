@@ -47,9 +47,15 @@ neither property, so the tool exists only with `--allow-erase`, and none deletes
 **The simulator's removed devices ignore `EraseStore`,** so that they keep relaying as an earlier release does. It checks the
 message's conditions against the archive, and its effect on a copy of the store.
 
-**Open.** One seed (303 with `--add-kinds erasure`, at b7a37cad) ended with an erased value in a store that had been repaired
-after damage. Later commits changed the seed, and 500 further seeds with `device-damage` did not repeat it. The table that
-held the value is unknown.
+**The search for erased bytes had false findings.** In seed 2600010238 (`--add-kinds leaves,family,scopes,erasure,ledger`, at 1a6e2cde) the raw
+literals of a zstd frame with other values spelled an erased one. The search now takes a whole frame's content in place of its bytes. Seed 303
+(`--add-kinds erasure`, at b7a37cad) had the same message and was never traced.
+
+**A hold that precedes the check of the reads checks for erasures.** A scheduled action that arrived after the erasure kept the key in the log
+until its time, and in its record for good if it expired or was cancelled.
+
+**Open: an `unknown` effect of a deleted scope stays charged.** Refusing the deletion would miss an effect that is running or not yet uploaded, and
+would block `member remove`. Listing such actions under their stored ids would show a private scope's actions outside its audience.
 
 **Size.** With 150,000 erased keys beside 68 MB of other values, `erase --wait` took 3.0 s and another device's sync 1.5 s
 (test profile, three local nodes, a loaded machine, one run).

@@ -73,6 +73,10 @@ without leaves was not measured.
 | 8, 56, 64 | The gap lost a write of the service that no full replica held | Checker |
 | 3 | The gap lost a leaf's write after the leaf had unsubscribed from it | Checker |
 | 50, 223 | The checker took the service's lost writes, and their pasts, for recovered by the hold | Checker |
+| 1165, 1244 | A leaf's token named another device's write that the gap had lost. The workload now expects the refusal | Simulator |
+| 791 | A leaf counted as the holder of a write that the gap and its author's damage had lost | Checker |
+| 1935 | A repaired leaf unsubscribed from its write before the gap | Simulator |
+| 2610002110 with `--all-features` | After an override a leaf reloaded before a full replica had reported, and lacked that one's write. Waiting would make the override useless | Checker |
 | 243 | The gap lost the commit of a webhook that was sent | Simulator |
 | 116; 62 and 323 without `leaves` and `device-damage` | An active store reported before another store's upload brought back its enrollment. The hold then awaited it again, and a session reports once. A report now makes its device known | Product |
 | 1008 | The gap lost a commit after its webhook and before any device had the decision, so the gate committed the held action again. `docs/backup.md` allows that. The gate could withhold the webhook of every action that a device sent before the restore, but the service's retry looks like a new request | Checker |
@@ -88,8 +92,8 @@ the version of a repair's copy by its original's in the full replicas' final sta
 - A leaf whose index is damaged lists no superseded versions, and an intact one none of an actor that its table has dropped. A
   value that it overwrote twice then returns as a conflict.
 - A leaf's report is not resumable: each session sends it from the start, and the authority stores only what is new.
-- The simulator does not know that a gap loses what only leaves saw of others' writes. So it rejects a token that names such a
-  write (seeds 1065 and 1244), and takes a leaf for the holder of a write that damage destroyed in its author's store (seed 990).
+- Seed 2520001564 (`--add-kinds leaves,family,scopes,erasure`, at 1a6e2cde): after a repair without a loss, a leaf marked four commits of
+  groups `unverifiable` without cause. The guess that they had no reads was wrong, and a test with two groups and two repairs passes.
 - A leaf whose enrollment a restore has lost keeps the name `unknown`, unless a full replica knew it.
 - A leaf does not save its lost summaries again. That needs a backup older than 90 days, and no full replica with the record.
 - A hold cannot await a leaf whose enrollment is lost, unless a full replica knows of it or it connects during the hold.

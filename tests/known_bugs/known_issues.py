@@ -21,7 +21,6 @@ leak; **3** is any other broken promise. What no implementation can promise is i
 PAGE_FOOTER = """
 These have no script yet:
 
-- A store that is restored and then damaged before it syncs can miss a `contested` flag.
 - Some [simulated histories](../journal/simulator.md) fail for an unknown cause.
 """
 

@@ -137,8 +137,8 @@ pub enum Operation {
     /// A restore removed the gate's decision on `action` from the cloud's log, and a hold ended without it after an
     /// [`Operation::ReportWaived`] or an [`Operation::ArchiveGap`].
     DecisionWaived { action: ActionId },
-    /// After an [`Operation::ReportWaived`] or an [`Operation::WriteLost`] a hold ended with the commit of `action` and
-    /// without its writes, so the gate applied them under new versions.
+    /// A hold ended with the commit of `action` and without its writes, because of an [`Operation::ReportWaived`] in that hold
+    /// or their [`Operation::WriteLost`]. So the gate applied them under new versions.
     WritesReapplied { action: ActionId },
     /// Damage at `start_ns` destroyed the local record of the unfinished `action`, and the repair reported that. Until a
     /// resubmission, its store cannot tell which caller it was from.
@@ -167,9 +167,9 @@ pub enum Operation {
     NotBefore { action: ActionId },
     /// The last [`Operation::CloudRestored`] lacked the archive's end, so it may have lost what the cloud service had saved.
     ArchiveGap,
-    /// A log that a restore has replaced purged the delete `version`, which only `overwrites` name as superseded. A later
-    /// repair or [`Operation::ArchiveGap`] may lose that purge, and the delete then stands in for the marker that flags a
-    /// later put.
+    /// The restore at `start_ns` lost the purge of the delete `version`, which only `overwrites` name as superseded. It was an
+    /// [`Operation::ArchiveGap`], or a store that had the purge was damaged. The delete then stands in for the marker that
+    /// flags a later put.
     PurgeLost { version: Version, overwrites: Vec<Version> },
     /// The store `device` ran one [`Operation::Effect`] of `action`.
     EffectRunner { action: ActionId, device: DeviceIndex },
@@ -190,6 +190,9 @@ pub enum Operation {
     ErasableFinalState { device: DeviceIndex, items: Vec<(String, bool)>, kept_keys: Vec<String> },
     /// `action` has `writes_on_success`, or writes that its [`Action`] omits. So it must not overtake its device's writes.
     UnlistedWrites { action: ActionId },
+    /// As [`Operation::WriteLost`], but a full replica holds it. After an [`Operation::ReportWaived`] a leaf may reload before
+    /// that replica has reported, and then lacks the write until its next sync after that.
+    WriteAwaited { key: String, value: Option<ValueHash>, version: Version },
 }
 
 /// Why a commit is contested.

@@ -1,6 +1,6 @@
 //! What the repair of a damaged store may change, given the losses that it reported, and what a gap in the archive loses.
 
-use std::ops::RangeInclusive;
+use std::{collections::BTreeSet, ops::RangeInclusive};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -15,6 +15,8 @@ struct Absence {
     holder: Option<Replica>,
     /// For a write of [`Operation::WritesReturned`]: each replica that claimed it after the repair, with the time.
     claims: Option<Vec<(Replica, u64)>>,
+    /// Present if only this leaf may omit it.
+    leaf: Option<Replica>,
 }
 
 impl Absence {
@@ -37,9 +39,15 @@ pub struct Losses {
     returned_writes: FxHashMap<usize, Vec<usize>>,
     /// Each repaired store, with the time of the damage and whether it lost a write.
     repairs: Vec<(Replica, u64, bool)>,
-    /// By delete of [`Operation::PurgeLost`]: the time of the first damage or gap that follows it, and the writes that
-    /// may name it as superseded.
-    purge_losses: FxHashMap<usize, (u64, Vec<usize>)>,
+    /// By delete.
+    purge_losses: FxHashMap<usize, Vec<PurgeLoss>>,
+}
+
+/// One [`Operation::PurgeLost`].
+struct PurgeLoss {
+    restore_ns: u64,
+    /// The writes that name the delete as superseded, or must, because their stores had it again.
+    overwrites: Vec<usize>,
 }
 
 impl Losses {
@@ -50,13 +58,53 @@ impl Losses {
                 losses.add_repair(household, Replica::Device(*device), lost, event);
                 losses.repairs.push((Replica::Device(*device), event.start_ns, !lost.is_empty()));
             } else if let Operation::PurgeLost { version, overwrites } = &event.operation
-                && let Some((delete, loss_ns)) = find_purge_loss(household, *version)
+                && let Some(delete) = find_lost_purge(household, *version)
             {
-                losses.purge_losses.insert(delete, (loss_ns, list_overwrites(household, delete, overwrites)));
+                let mut overwrites = list_overwrites(household, delete, overwrites);
+                overwrites.extend(list_informed_writes(household, delete, event.start_ns));
+                losses
+                    .purge_losses
+                    .entry(delete)
+                    .or_default()
+                    .push(PurgeLoss { restore_ns: event.start_ns, overwrites });
             }
         }
         losses.add_lost_writes(household);
+        losses.add_awaited_writes(household);
         losses
+    }
+
+    fn add_awaited_writes(&mut self, household: &Household) {
+        let leaves = list_leaves(household);
+        for event in household.events {
+            let Operation::WriteAwaited { version, .. } = event.operation else { continue };
+            let is_waiver = |waiver: &&Event| {
+                matches!(waiver.operation, Operation::ReportWaived { .. })
+                    && (waiver.start_ns..=waiver.end_ns).contains(&event.start_ns)
+            };
+            let Some(damage_ns) = household.events.iter().filter(is_waiver).map(|waiver| waiver.end_ns).min() else {
+                continue;
+            };
+            let holder = find_intact_holder(household, version, event.start_ns, &leaves);
+            let report_ns =
+                holder.and_then(|holder| find_next_sync(household, holder, SyncDirection::Download, event.end_ns));
+            for (index, &leaf) in
+                list_named_writes(household, event).flat_map(|index| leaves.iter().map(move |leaf| (index, leaf)))
+            {
+                let sync_ns =
+                    report_ns.and_then(|report_ns| find_next_sync(household, leaf, SyncDirection::Upload, report_ns));
+                if household.get_transaction(index).client != leaf {
+                    let claims = Some(Vec::from_iter(sync_ns.map(|sync_ns| (leaf, sync_ns))));
+                    self.absences.entry(index).or_default().push(Absence {
+                        damage_ns,
+                        holder: None,
+                        claims,
+                        leaf: Some(leaf),
+                    });
+                    self.returned_writes.entry(household.writes[index].key).or_default().push(index);
+                }
+            }
+        }
     }
 
     /// A leaf saves its own lost writes again, unless it has unsubscribed from them or the cloud service has replaced them.
@@ -84,6 +132,7 @@ impl Losses {
                     damage_ns: loss_ns,
                     holder: None,
                     claims: None,
+                    leaf: None,
                 });
                 let first_ns = self.damage_times_ns.entry(key).or_insert(loss_ns);
                 *first_ns = loss_ns.min(*first_ns);
@@ -115,10 +164,17 @@ impl Losses {
             if may_be_renamed || write.version.is_some_and(|version| lost.contains(&version)) {
                 let holder = Some(transaction.client)
                     .filter(|&client| !is_own && !is_lost_by_gate && !household.is_retired(client))
-                    .or_else(|| find_intact_holder(household, write.version?, damage_ns));
+                    .or_else(|| {
+                        find_intact_holder(
+                            household,
+                            write.version?,
+                            damage_ns,
+                            &list_leaves_without_copy(household, write.version?),
+                        )
+                    });
                 let claims = write.version.and_then(|version| list_later_claims(household, version, repair));
                 let is_returned = claims.is_some();
-                self.absences.entry(index).or_default().push(Absence { damage_ns, holder, claims });
+                self.absences.entry(index).or_default().push(Absence { damage_ns, holder, claims, leaf: None });
                 if is_returned {
                     self.returned_writes.entry(write.key).or_default().push(index);
                     continue;
@@ -142,6 +198,7 @@ impl Losses {
     pub fn may_be_absent(&self, write: usize, reader: Author, time_ns: u64) -> bool {
         self.absences.get(&write).into_iter().flatten().any(|absence| {
             absence.damage_ns <= time_ns
+                && absence.leaf.is_none_or(|leaf| reader == Author::Replica(leaf))
                 && !absence.has_ended(reader, time_ns)
                 && absence.holder.is_none_or(|holder| time_ns != NEVER && reader != Author::Replica(holder))
         })
@@ -150,8 +207,8 @@ impl Losses {
     /// Returns true if the purged delete `write` may be shown at `time_ns` in place of a marker.
     /// `is_held` must be false for each write that names it as superseded.
     pub fn may_replace_marker(&self, write: usize, time_ns: u64, is_held: impl Fn(usize) -> bool) -> bool {
-        let Some((loss_ns, overwrites)) = self.purge_losses.get(&write) else { return false };
-        *loss_ns <= time_ns && !overwrites.iter().copied().any(is_held)
+        let mut losses = self.purge_losses.get(&write).into_iter().flatten();
+        losses.any(|loss| loss.restore_ns <= time_ns && !loss.overwrites.iter().copied().any(&is_held))
     }
 
     pub fn iter_rewritten(&self) -> impl Iterator<Item = usize> {
@@ -203,15 +260,41 @@ fn list_later_claims(household: &Household, version: Version, repair: &Event) ->
         .then(|| iter_claims(household.events, version).filter(|(_, claim_ns)| *claim_ns > repair.end_ns).collect())
 }
 
-/// Returns a store that had claimed `version` by `time_ns`, and that never loses data and is never retired.
-fn find_intact_holder(household: &Household, version: Version, time_ns: u64) -> Option<Replica> {
+/// Returns a store outside `excluded` that had claimed `version` by `time_ns`, and that never loses data and is never retired.
+fn find_intact_holder(household: &Household, version: Version, time_ns: u64, excluded: &[Replica]) -> Option<Replica> {
     let is_repaired = |store| {
         household.events.iter().any(
             |event| matches!(event.operation, Operation::DeviceRepaired { device, .. } if Replica::Device(device) == store),
         )
     };
     let claims = iter_claims(household.events, version).filter(|(_, claim_ns)| *claim_ns <= time_ns);
-    claims.map(|(store, _)| store).find(|&store| !household.is_retired(store) && !is_repaired(store))
+    claims
+        .map(|(store, _)| store)
+        .find(|store| !household.is_retired(*store) && !is_repaired(*store) && !excluded.contains(store))
+}
+
+fn list_leaves(household: &Household) -> Vec<Replica> {
+    let devices = household.events.iter().filter_map(|event| match event.operation {
+        Operation::LeafFinalState { device, .. } | Operation::ReportPartial { device } => Some(device),
+        _ => None,
+    });
+    BTreeSet::from_iter(devices).into_iter().map(Replica::Device).collect()
+}
+
+/// Returns every leaf if a gap has lost `version`, because a leaf then drops another device's write, and otherwise none.
+fn list_leaves_without_copy(household: &Household, version: Version) -> Vec<Replica> {
+    let is_loss =
+        |event: &Event| matches!(event.operation, Operation::WriteLost { version: lost, .. } if lost == version);
+    if household.events.iter().any(is_loss) { list_leaves(household) } else { Vec::new() }
+}
+
+/// Returns the end of the first sync of `store` with the cloud that starts after `time_ns`, other than in the direction `excluded`.
+fn find_next_sync(household: &Household, store: Replica, excluded: SyncDirection, time_ns: u64) -> Option<u64> {
+    let syncs = household.events.iter().filter(|event| {
+        matches!(event.operation, Operation::Sync { device, peer: Replica::Cloud, direction }
+            if Replica::Device(device) == store && direction != excluded)
+    });
+    syncs.filter(|event| time_ns < event.start_ns).map(|event| event.end_ns).min()
 }
 
 /// Returns the start of the last upload of `store` that completed before `time_ns`, or 0 if a restore may have lost it.
@@ -227,35 +310,62 @@ fn find_last_upload(household: &Household, store: Replica, time_ns: u64) -> u64 
 
 /// Returns each write that an [`Operation::WriteLost`] names, with the time of the loss.
 fn list_lost_writes(household: &Household) -> Vec<(usize, u64)> {
-    let mut lost_writes = Vec::new();
-    for event in household.events {
-        let Operation::WriteLost { key, value, version } = &event.operation else { continue };
-        let is_version_known = household.writes.iter().any(|write| write.version == Some(*version));
-        let backup_ns = household.find_last_restore(event.start_ns).map_or(0, |[backup_ns, _]| backup_ns);
-        for (index, write) in household.writes.iter().enumerate() {
-            let transaction = household.get_transaction(index);
-            // The version of an action's write is known only if a read has shown it. The backup has the gate's earlier writes.
-            let may_have_version =
-                !is_version_known && (transaction.author != super::GATE || backup_ns <= transaction.end_ns);
-            if (household.keys[write.key], write.value) == (key, *value)
-                && write.version.map_or(may_have_version, |known| known == *version)
-                && transaction.start_ns < event.start_ns
-            {
-                lost_writes.push((index, event.start_ns));
-            }
-        }
-    }
-    lost_writes
+    let events = household.events.iter().filter(|event| matches!(event.operation, Operation::WriteLost { .. }));
+    events.flat_map(|event| list_named_writes(household, event).map(|index| (index, event.start_ns))).collect()
 }
 
-/// Returns the index of the delete `version`, and the time of the first damage or gap that can have lost its purge.
-fn find_purge_loss(household: &Household, version: Version) -> Option<(usize, u64)> {
+/// Lists the writes that `event` may name, which is an [`Operation::WriteLost`] or an [`Operation::WriteAwaited`].
+fn list_named_writes<'a>(household: &'a Household, event: &'a Event) -> impl Iterator<Item = usize> + 'a {
+    let (Operation::WriteLost { key, value, version } | Operation::WriteAwaited { key, value, version }) =
+        &event.operation
+    else {
+        panic!("{:?} names no write", event.operation)
+    };
+    let is_version_known = household.writes.iter().any(|write| write.version == Some(*version));
+    let backup_ns = household.find_last_restore(event.start_ns).map_or(0, |[backup_ns, _]| backup_ns);
+    (0..household.writes.len()).filter(move |&index| {
+        let (write, transaction) = (&household.writes[index], household.get_transaction(index));
+        // The version of an action's write is known only if a read has shown it. The backup has the gate's earlier writes.
+        let may_have_version =
+            !is_version_known && (transaction.author != super::GATE || backup_ns <= transaction.end_ns);
+        (household.keys[write.key], write.value) == (key, *value)
+            && write.version.map_or(may_have_version, |known| known == *version)
+            && transaction.start_ns < event.start_ns
+    })
+}
+
+/// Returns the index of the delete `version`, if a later damage or gap can have lost its purge.
+fn find_lost_purge(household: &Household, version: Version) -> Option<usize> {
     let index = household.writes.iter().position(|write| write.version == Some(version) && write.value.is_none())?;
-    let is_later_loss = |event: &&Event| {
+    let is_later_loss = |event: &Event| {
         matches!(event.operation, Operation::DeviceRepaired { .. } | Operation::ArchiveGap)
             && household.get_transaction(index).start_ns < event.start_ns
     };
-    Some((index, household.events.iter().filter(is_later_loss).map(|event| event.start_ns).min()?))
+    household.events.iter().any(is_later_loss).then_some(index)
+}
+
+/// Lists the writes to the key of `delete` whose reads had it again after the restore at `restore_ns`: they showed it, or the
+/// restore kept it and their store had synchronized since.
+fn list_informed_writes(household: &Household, delete: usize, restore_ns: u64) -> Vec<usize> {
+    let (key, deletion) = (household.writes[delete].key, household.get_transaction(delete));
+    let has_sync = |store, excluded, after_ns, before_ns| {
+        find_next_sync(household, store, excluded, after_ns).is_some_and(|end_ns| end_ns < before_ns)
+    };
+    let backup_ns = household
+        .lost_intervals_ns
+        .iter()
+        .filter(|[_, end_ns]| *end_ns > deletion.end_ns)
+        .map(|[start_ns, _]| *start_ns)
+        .min();
+    let is_kept = has_sync(deletion.client, SyncDirection::Download, deletion.end_ns, backup_ns.unwrap_or(0));
+    let is_informed = |write: &usize| {
+        let read = household.writes[*write].read.map(|read| &household.reads[read]);
+        read.filter(|read| household.writes[*write].key == key && restore_ns < read.start_ns).is_some_and(|read| {
+            read.find_item(key).is_some_and(|item| item.writes.contains(&delete))
+                || is_kept && has_sync(read.replica, SyncDirection::Upload, restore_ns, read.start_ns)
+        })
+    };
+    (0..household.writes.len()).filter(is_informed).collect()
 }
 
 /// Lists the writes to the key of `delete` that may have one of `versions`. The history omits the versions of some writes,

@@ -264,11 +264,89 @@ fn purged_delete_may_stand_in_for_a_marker_only_until_its_reader_holds_an_overwr
         let read = scenario.get(LAPTOP, "a", &[]);
         let first = scenario.put(LAPTOP, "a", Some(read));
         record_repair(&mut scenario, LAPTOP, &[]);
+        let restore_ns = scenario.advance_time();
         let read = scenario.get(LAPTOP, "a", &[&old, &first]);
         let second = scenario.put(LAPTOP, "a", Some(read));
         let overwrite = if is_named_by_first_put { first } else { second };
-        scenario.record(Operation::PurgeLost { version: old.version, overwrites: vec![overwrite.version] });
+        scenario.record_since(
+            restore_ns,
+            Operation::PurgeLost { version: old.version, overwrites: vec![overwrite.version] },
+        );
         scenario.check()
     };
     assert_eq!((run(false), run(true)), (vec![], vec![P2]));
+}
+
+#[test]
+fn purged_delete_stands_in_for_no_marker_before_its_restore_or_for_a_store_that_had_it_again() {
+    let run = |is_restore_earlier: bool, has_synchronized: bool| {
+        let mut scenario = Scenario::new();
+        scenario.record(Operation::TombstoneRetention { count: 0 });
+        scenario.delete(LAPTOP, "b", None);
+        let old = scenario.delete(LAPTOP, "a", None);
+        scenario.sync(&[LAPTOP]);
+        let (backup_ns, purge_loss) =
+            (scenario.advance_time(), Operation::PurgeLost { version: old.version, overwrites: Vec::new() });
+        record_repair(&mut scenario, PHONE, &[]);
+        if is_restore_earlier {
+            scenario.restore_cloud(backup_ns);
+            scenario.record(purge_loss.clone());
+        }
+        if has_synchronized {
+            scenario.sync(&[LAPTOP]);
+        }
+        let read = scenario.get(LAPTOP, "a", &[]);
+        let new = scenario.put(LAPTOP, "a", Some(read));
+        scenario.get(LAPTOP, "a", &[&old, &new]);
+        if !is_restore_earlier {
+            scenario.restore_cloud(backup_ns);
+            scenario.record(purge_loss);
+        }
+        scenario.check()
+    };
+    assert_eq!([run(true, false), run(true, true), run(false, false)], [vec![], vec![P2], vec![P2]]);
+}
+
+#[test]
+fn only_a_leaf_may_lack_an_awaited_write_and_only_from_a_waiver_until_its_holder_has_reported() {
+    let run = |is_leaf: bool, is_waived: bool, has_reported: bool| {
+        let mut scenario = Scenario::new();
+        let (backup_ns, stored) = (scenario.advance_time(), scenario.put(LAPTOP, "a", None));
+        scenario.record(Operation::Progress { replica: Replica::Device(LAPTOP), versions: vec![stored.version] });
+        scenario.get(WATCH, "a", &[&stored]);
+        let restore_ns = scenario.restore_cloud(backup_ns);
+        if is_leaf {
+            scenario.record(Operation::ReportPartial { device: WATCH });
+        }
+        scenario.record(Operation::WriteAwaited { key: "a".into(), value: stored.value, version: stored.version });
+        if is_waived {
+            scenario.record_since(restore_ns, Operation::ReportWaived { device: LAPTOP });
+        }
+        if has_reported {
+            scenario.sync(&[LAPTOP, WATCH]);
+        }
+        scenario.get(WATCH, "a", &[]);
+        scenario.check()
+    };
+    assert_eq!(run(true, true, false), []);
+    for findings in [run(false, true, false), run(true, false, false), run(true, true, true)] {
+        assert_eq!(findings, [P2]);
+    }
+}
+
+#[test]
+fn leaf_keeps_no_write_that_a_gap_and_the_repair_of_its_author_have_lost() {
+    let run = |is_lost_by_gap: bool| {
+        let mut scenario = Scenario::new();
+        let stored = scenario.put(LAPTOP, "a", None);
+        scenario.record(Operation::Progress { replica: Replica::Device(WATCH), versions: vec![stored.version] });
+        scenario.record(Operation::ReportPartial { device: WATCH });
+        if is_lost_by_gap {
+            scenario.record(Operation::WriteLost { key: "a".into(), value: stored.value, version: stored.version });
+        }
+        record_repair(&mut scenario, LAPTOP, &[&stored]);
+        scenario.record_final_states(&[LAPTOP, PHONE, WATCH], &[]);
+        scenario.check_complete()
+    };
+    assert_eq!((run(true), run(false).first()), (vec![], Some(&P1)));
 }

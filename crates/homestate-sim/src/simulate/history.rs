@@ -26,6 +26,8 @@ pub struct History {
     pub rewritten_versions: BTreeMap<Version, Version>,
     /// The writes of the final log.
     pub logged_versions: BTreeSet<Version>,
+    /// A restore has lacked the archive's end, and so lost what only leaves had seen of others' writes.
+    pub has_archive_gap: bool,
     counts: Counts,
     /// The household's number in the trace, if that is printed.
     trace_label: Option<u64>,
@@ -70,6 +72,7 @@ impl History {
             original_versions,
             rewritten_versions,
             logged_versions,
+            has_archive_gap: false,
             counts,
             trace_label,
         }

@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context as _, Result, ensure};
 use homestate::{DeviceId, Role, Version, action::Consistency};
 use homestate_check::history::{ActionId, DeviceIndex, Operation};
-use homestate_core::{contract, log::LogSource as _, memory_log::MemoryLog, request::Request, restore};
+use homestate_core::{
+    contract, knowledge::VersionVector, log::LogSource as _, memory_log::MemoryLog, request::Request, restore,
+};
 use rand::Rng as _;
 
 use super::{
@@ -23,6 +25,8 @@ pub struct Waiver {
     pub known_decisions: BTreeSet<DecisionId>,
     /// The actions whose idempotency keys it had then. A peer may have relayed a submitter's record without its key.
     pub known_key_holders: BTreeSet<ActionId>,
+    /// The writes that it had then.
+    pub known_versions: VersionVector,
     /// Otherwise the hold lacks only what leaves have seen of others' writes, and no decision that its submitter had.
     pub lacks_whole_report: bool,
     is_held: bool,
@@ -40,6 +44,8 @@ pub enum DataLoss {
 pub struct Holds {
     /// Just before the first restore whose losses only the stores may still hold.
     start_ns: Option<u64>,
+    /// By the generation that each restore has replaced.
+    pub restore_times_ns: BTreeMap<u64, u64>,
     /// By generation.
     pub waivers: BTreeMap<u64, Waiver>,
     /// The decisions that their submitters had at a gap, each with the generation that the gap ended.
@@ -68,6 +74,11 @@ impl Waiver {
             lacks_whole_report,
             known_decisions: list_decisions(outcomes, log)?.into_keys().collect(),
             known_key_holders: list_idempotency_key_holders(log)?,
+            known_versions: log
+                .get_actor_changes(0)?
+                .iter()
+                .map(|entry| Version { actor: entry.actor, sequence: entry.sequence })
+                .collect(),
             is_held: restore::get_awaited_devices(log)?.is_some(),
         })
     }
@@ -318,6 +329,7 @@ impl Household {
         self.history.record_since(archive_ms * 1_000_000, Operation::CloudRestored);
         self.record_inactive_stores(cloud, start_ns)?;
         self.holds.replaced_generation = cloud.cluster.generation.saturating_sub(1);
+        self.holds.restore_times_ns.entry(self.holds.replaced_generation).or_insert(now_ns);
         (self.holds.is_first_hold, self.holds.has_unchecked_effects) = (self.is_held(cloud)?, false);
         let losses = self
             .holds

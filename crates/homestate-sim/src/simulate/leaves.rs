@@ -85,6 +85,7 @@ impl Household {
         self.history.record(Operation::Unsubscribed { device: device.history_index, prefix });
         // The checker would take the hold of a local action with such a read for unjustified.
         device.reads.retain(|read| !read.token.read.get_name().starts_with(OPTIONAL_PREFIX));
+        device.damage.record_unsubscription(&device.store, OPTIONAL_PREFIX)?;
         Ok(device.store.unsubscribe_prefix(OPTIONAL_PREFIX)?)
     }
 
@@ -94,9 +95,10 @@ impl Household {
         Ok(logs.has_gap && membership::get_device(logs.kept.get_log(self.id), device.get_id())?.is_none())
     }
 
-    /// Records the reports that the hold after a gap may lack, and the lost writes that no full replica holds.
+    /// Records the reports that the hold after a gap may lack, and the lost writes.
     pub(super) fn record_gap(&mut self, cloud: &mut Cloud) -> Result<()> {
         self.history.record(Operation::ArchiveGap);
+        self.history.has_archive_gap = true;
         for index in 0..self.devices.len() {
             let is_hidden = self.is_hidden_by_gap(cloud, &self.devices[index])?;
             if is_hidden || self.devices[index].store.is_leaf() {
@@ -121,9 +123,13 @@ impl Household {
                 if !system::is_system_key(key)
                     && matches!(operation, batch::Operation::Put | batch::Operation::Delete)
                     && kept.get_highest_sequence(version.actor)? < version.sequence
-                    && !self.devices.iter().any(|device| is_held_by(device, version))
                 {
                     let value = (operation == batch::Operation::Put).then(|| hash_value(&value.to_vec().into()));
+                    if self.devices.iter().any(|device| is_held_by(device, version)) {
+                        let (key, version) = (key.to_owned(), convert_version(version));
+                        self.history.record(Operation::WriteAwaited { key, value, version });
+                        return Ok(());
+                    }
                     self.holds.lost_versions.insert(version);
                     let (key, version) = (key.to_owned(), convert_version(version));
                     self.history.count_event("archive.lost_write");

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Result, ensure};
 use homestate::action::{ActionState, ActionStatus, Outcome};
 use homestate_check::history::{ActionId, Operation};
-use homestate_core::{Position, contract, memory_log::MemoryLog, system, view::ItemView as _};
+use homestate_core::{Position, Version, contract, memory_log::MemoryLog, system, view::ItemView as _};
 
 use super::{cloud::Cloud, holds::Waiver, household::Household, outcomes::OutcomeChecker, reference::Reference};
 use crate::fleet::household::parse_action_id;
@@ -110,10 +110,22 @@ impl Household {
                     }
                 }
                 // A hold that knew the decision may still have ended without its writes.
-                let mut later = statuses_by_generation.range(generation + 1..).filter_map(|(_, later)| later.get(&id));
-                let may_lack_writes = waivers().any(|waiver| waiver.lacks_whole_report)
-                    || status.write_versions.iter().any(|version| self.holds.lost_versions.contains(version));
-                if may_lack_writes && later.any(|later| later.write_versions != status.write_versions) {
+                let has_other_versions = |later: &ActionStatus| later.write_versions != status.write_versions;
+                let mut later = statuses_by_generation.range(generation + 1..);
+                let Some((last_generation, _)) =
+                    later.find(|(_, later)| later.get(&id).is_some_and(has_other_versions))
+                else {
+                    continue;
+                };
+                let is_waived = |version: &Version| {
+                    let mut waivers = self.holds.waivers.range(generation + 1..=*last_generation);
+                    waivers.any(|(_, waiver)| waiver.lacks_whole_report && !waiver.known_versions.contains(*version))
+                };
+                if status
+                    .write_versions
+                    .iter()
+                    .any(|version| self.holds.lost_versions.contains(version) || is_waived(version))
+                {
                     self.history.count_event("cloud.reapplied_writes");
                     self.history.record(Operation::WritesReapplied { action });
                 }

@@ -96,13 +96,29 @@ fn is_audience(store: &Store) -> bool {
     store.get_principal().member == MEMBER
 }
 
-/// Appends `bytes`, and the content of each zstd frame in them.
-fn append_expanded(output: &mut Vec<u8>, bytes: &[u8]) {
-    output.extend(bytes);
-    for frame in memmem::find_iter(bytes, &ZSTD_MAGIC).map(|offset| &bytes[offset..]) {
-        // A fragment has only the start of a frame.
-        _ = zstd::Decoder::with_buffer(frame).and_then(|decoder| std::io::copy(&mut decoder.single_frame(), output));
+/// Appends `bytes` with the content of each zstd frame in place of the frame, whose literals could spell another value.
+fn append_expanded(output: &mut Vec<u8>, mut bytes: &[u8]) {
+    while let Some(offset) = memmem::find(bytes, &ZSTD_MAGIC) {
+        let frame = &bytes[offset..];
+        let result = zstd::Decoder::with_buffer(frame).map(|decoder| {
+            let (mut decoder, mut content) = (decoder.single_frame(), Vec::new());
+            let is_whole = std::io::copy(&mut decoder, &mut content).is_ok();
+            (content, is_whole.then(|| decoder.finish()))
+        });
+        output.extend(&bytes[..offset]);
+        match result {
+            Ok((content, Some(rest))) if rest.len() < frame.len() => {
+                output.extend(content);
+                bytes = rest;
+            }
+            // A fragment has only the start of a frame, whose raw bytes stay.
+            partial => {
+                output.extend(partial.into_iter().flat_map(|(content, _)| content).chain(ZSTD_MAGIC));
+                bytes = &frame[ZSTD_MAGIC.len()..];
+            }
+        }
     }
+    output.extend(bytes);
 }
 
 /// Returns every column of every table, expanded.

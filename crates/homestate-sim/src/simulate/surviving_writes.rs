@@ -20,6 +20,7 @@ use super::{
     cloud::Cloud,
     destroyed_actions::{ActionParts, DestroyedActions},
     household::Household,
+    kinds::Kind,
     leaves::list_held_items,
     reference::Reference,
 };
@@ -94,6 +95,15 @@ impl DamageRecord {
         self.destroyed_actions.add_damage(contents.actions, salvaged, &intact_versions)
     }
 
+    /// A leaf that has finished its repair drops its own writes under `prefix` with its subscription.
+    pub fn record_unsubscription(&mut self, repaired: &Store, prefix: &str) -> Result<()> {
+        let items = list_held_items(repaired)?.into_iter().filter(|item| item.key.starts_with(prefix));
+        for live in items.flat_map(|item| item.versions).filter(|live| live.position.is_some()) {
+            self.surviving_versions.remove(&live.version);
+        }
+        Ok(())
+    }
+
     pub fn record_repair(&mut self, repaired: &Store) -> Result<()> {
         for item in list_held_items(repaired)? {
             for live in item.versions {
@@ -128,8 +138,8 @@ pub struct LoggedWrites {
     current: BTreeMap<Version, Content>,
     pub missing: BTreeMap<Version, Content>,
     superseded: BTreeSet<Version>,
-    /// Those of `superseded` that a `Retire` names.
-    retired: BTreeSet<Version>,
+    /// By version of `superseded`: a `Retire` that names it.
+    retirements: BTreeMap<Version, Version>,
     /// By version of `superseded`: the puts and deletes that name it.
     overwrites: BTreeMap<Version, BTreeSet<Version>>,
     /// Of any log.
@@ -187,7 +197,7 @@ impl LoggedWrites {
                     }
                     for &version in header.supersedes.iter() {
                         if header.operation == Operation::Retire {
-                            self.retired.insert(version);
+                            self.retirements.insert(version, header.version);
                         } else {
                             self.overwrites.entry(version).or_default().insert(header.version);
                         }
@@ -204,14 +214,20 @@ impl LoggedWrites {
         Ok(writes)
     }
 
-    /// Returns the deletes that a replaced log has retired.
-    fn list_lost_purges(cloud: &Cloud, household: HouseholdId) -> Result<BTreeSet<Version>> {
-        let (mut replaced, mut versions) = (Self::default(), BTreeSet::new());
-        for logs in cloud.iter_replaced_logs() {
-            let writes = replaced.read_log(logs, household)?.into_iter();
-            versions.extend(writes.filter(|(_, (.., value))| value.is_none()).map(|(version, _)| version));
-        }
-        Ok(&versions & &replaced.retired)
+    /// Returns each delete that `replaced` has retired and `kept` has not, with its retirement.
+    fn list_lost_purges(
+        kept: &Reference,
+        replaced: &Reference,
+        household: HouseholdId,
+    ) -> Result<Vec<(Version, Version)>> {
+        let (mut kept_writes, mut replaced_writes) = (Self::default(), Self::default());
+        kept_writes.read_log(kept, household)?;
+        let writes = replaced_writes.read_log(replaced, household)?;
+        let is_lost_purge = |(version, _): &(Version, Version)| {
+            writes.get(version).is_some_and(|(.., value)| value.is_none())
+                && !kept_writes.retirements.contains_key(version)
+        };
+        Ok(replaced_writes.retirements.into_iter().filter(is_lost_purge).collect())
     }
 
     fn has_other_version(&self, version: Version, content: &Content) -> bool {
@@ -250,7 +266,7 @@ impl Household {
         let logged = LoggedWrites::read(cloud, self.id)?;
         self.history.original_versions = logged.find_originals(&self.damaged_writes.list_copyable(cloud, self.id));
         self.history.logged_versions = BTreeSet::from_iter(logged.current.keys().copied().map(convert_version));
-        for version in LoggedWrites::list_lost_purges(cloud, self.id)? {
+        for (version, restore_ns) in self.list_unreported_purges(cloud)? {
             let (original_versions, rewritten_versions) =
                 (&self.history.original_versions, &self.history.rewritten_versions);
             let find_earlier =
@@ -259,9 +275,26 @@ impl Household {
             let overwrites = overwrites
                 .filter_map(|&last| std::iter::successors(Some(convert_version(last)), find_earlier).last())
                 .collect();
-            self.history.record(history::Operation::PurgeLost { version: convert_version(version), overwrites });
+            let operation = history::Operation::PurgeLost { version: convert_version(version), overwrites };
+            self.history.count_event("cloud.lost_purge");
+            self.history.record_between([restore_ns; 2], operation);
         }
         Ok(())
+    }
+
+    /// Returns each delete whose purge a restore has lost, with the time of that, if only a leaf or a damaged store may have
+    /// known of the purge.
+    fn list_unreported_purges(&self, cloud: &Cloud) -> Result<Vec<(Version, u64)>> {
+        let mut purges = Vec::new();
+        for (generation, &restore_ns) in &self.holds.restore_times_ns {
+            let Some(logs) = cloud.lost_logs.get(generation) else { continue };
+            for (delete, retirement) in LoggedWrites::list_lost_purges(&logs.kept, &logs.replaced, self.id)? {
+                let is_unreported =
+                    logs.has_gap && self.kinds.contains(Kind::Leaves) || self.damaged_writes.was_seen(retirement);
+                purges.extend(is_unreported.then_some((delete, restore_ns)));
+            }
+        }
+        Ok(purges)
     }
 
     /// A write that a restore has lost returns if it was live and intact in a damaged store, whatever a repair reported.

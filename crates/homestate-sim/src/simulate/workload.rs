@@ -140,9 +140,10 @@ impl Client<'_> {
         Ok((read.as_ref().and_then(|read| read.key.clone()).unwrap_or(key), read))
     }
 
-    /// Reports whether `read` returned a write that the store lacks since a repair with a reported loss.
+    /// Reports whether `read` returned a write that the store lacks since a repair with a reported loss, or a leaf since a gap.
     fn has_lost_write(&self, read: &RecordedRead) -> Result<bool> {
-        let (token::Selector::Key { versions, .. }, true) = (&read.token.read.selector, read.precedes_loss) else {
+        let may_be_lost = read.precedes_loss || (self.history.has_archive_gap && self.device.store.is_leaf());
+        let (token::Selector::Key { versions, .. }, true) = (&read.token.read.selector, may_be_lost) else {
             return Ok(false);
         };
         let visible = self.device.store.get_version_summary()?.visible;

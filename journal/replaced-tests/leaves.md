@@ -81,6 +81,6 @@ It made these changes, which no second model has checked.
 
 | Check | Change | Planted violation |
 |---|---|---|
-| An effect runs at most once | **Looser** in one documented case, `WebhookLost`: one more effect for each generation that sent the webhook and whose commit a gap lost, if no store reported it | `webhook_repeats_once_for_each_gap_that_lost_it` |
+| An effect runs at most once | **Looser** in one documented case, `WebhookLost`: one more effect for each generation that sent the webhook and whose commit a gap lost, if no store reported it. [Removed since](../webhooks-after-gaps.md) | `waived_decision_excuses_no_second_effect` |
 | A commit's writes under new versions | Narrower with leaves, and **looser** without: it needs a waived whole report, or a gap that lost a write that no full replica held. A leaf's partial report excuses no stale read of such a write any more | `commit_may_miss_a_reapplied_write_only_while_…` |
 | Leaves' reports | Narrower, as above | `partial_report_excuses_a_stale_read_of_others_writes_…` |

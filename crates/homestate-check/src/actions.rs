@@ -66,7 +66,7 @@ fn check_effects(household: &Household, record: &ActionRecord, report: &mut Repo
     report.coverage.effect_count += effect_count as u64;
     // A gate that has lost the commit can give each copy of the store a permit of its own.
     let copy_count = if record.is_waived { household.count_copies_with(record) } else { 0 };
-    let max_effect_count = 1 + copy_count + record.lost_webhook_count;
+    let max_effect_count = 1 + copy_count;
     let is_repeated = effect_count > max_effect_count || effect_count > 1 && has_repeating_store(household, record);
     if is_repeated && !may_repeat(household, record) {
         report.add_finding(Category::P3, format!("action {id} took effect {effect_count} times"));

@@ -175,9 +175,6 @@ pub enum Operation {
     EffectRunner { action: ActionId, device: DeviceIndex },
     /// The hold of each restore between the two times awaited the leaf `device`, which reports only its own writes.
     ReportPartial { device: DeviceIndex },
-    /// The webhook of `action` took effect, an [`Operation::ArchiveGap`] lost that commit, and no store reported it. The
-    /// gate may commit the action again, and send one more webhook.
-    WebhookLost { action: ActionId },
 
     /// The only write of `key`, which no other operation reads. It left its device after `start_ns`, and the cloud had it by
     /// `end_ns`. `is_required` is false if a loss of data may have destroyed it.

@@ -243,7 +243,6 @@ impl<'a> Builder<'a, '_> {
                     has_lost_commit: false,
                     is_waived: false,
                     has_reapplied_writes: false,
-                    lost_webhook_count: 0,
                     submitter_changes: Vec::new(),
                     transaction: 0,
                 });
@@ -275,7 +274,6 @@ impl<'a> Builder<'a, '_> {
             | Operation::CommitLost { action }
             | Operation::DecisionWaived { action }
             | Operation::SubmitterLost { action }
-            | Operation::WebhookLost { action }
             | Operation::WritesReapplied { action }) = event.operation
             else {
                 continue;
@@ -284,7 +282,6 @@ impl<'a> Builder<'a, '_> {
                 (Some(record), Operation::FreshFrom { device, .. }) => record.fresh_from.push(*device),
                 (Some(record), Operation::CommitLost { .. }) => record.has_lost_commit = true,
                 (Some(record), Operation::WritesReapplied { .. }) => record.has_reapplied_writes = true,
-                (Some(record), Operation::WebhookLost { .. }) => record.lost_webhook_count += 1,
                 (Some(record), Operation::SubmitterLost { .. }) => {
                     record.submitter_changes.push((event.start_ns, true))
                 }

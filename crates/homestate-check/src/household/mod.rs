@@ -106,8 +106,6 @@ pub struct ActionRecord<'a> {
     pub is_waived: bool,
     /// See [`Operation::WritesReapplied`].
     pub has_reapplied_writes: bool,
-    /// See [`Operation::WebhookLost`].
-    pub lost_webhook_count: usize,
     /// The time of each submission with `false`, and of each [`Operation::SubmitterLost`] with `true`.
     pub submitter_changes: Vec<(u64, bool)>,
     pub transaction: usize,

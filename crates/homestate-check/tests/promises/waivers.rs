@@ -287,18 +287,16 @@ fn copy_without_a_link_ends_no_watch() {
 }
 
 #[test]
-fn webhook_repeats_once_for_each_gap_that_lost_it() {
-    let run = |lost_count: usize, effect_count: usize| {
+fn waived_decision_excuses_no_second_effect() {
+    let run = |effect_count: usize| {
         let mut scenario = Scenario::new();
         let action = scenario.run_action(Action { has_executor: true, ..Action::default() }, Committed);
         scenario.record(Operation::DecisionWaived { action });
-        (0..lost_count).for_each(|_| scenario.record(Operation::WebhookLost { action }));
         (0..effect_count).for_each(|_| scenario.record(Operation::Effect { action }));
         scenario.check()
     };
-    assert_eq!(run(1, 2), []);
-    assert_eq!(run(0, 2), [P3]);
-    assert_eq!(run(1, 3), [P3]);
+    assert_eq!(run(1), []);
+    assert_eq!(run(2), [P3]);
 }
 
 #[test]

@@ -5,14 +5,14 @@
 
 use super::{
     ActionId, ActionRecord, Attempt, Cause, Charge, Commit, Consistency, ContestState, Decision, Executor, GateReply,
-    Permit, Predecessors, Reason, Relations, Spend, Submission, Transition,
+    Outcome, Permit, Predecessors, Reason, Relations, Spend, Submission, Transition,
     approval::{StoredVerdict, await_approval},
     checks::{PolicyEvaluation, build_expiry_cause, find_changed_state, find_flagged_reads},
     erasure::{clear_refusal, find_logged_erasure_cause},
     get_lost_commit,
     group::evaluate_group,
     hold::{self, Condition, Content, HoldIndex, IndexEntry},
-    outbox,
+    log_gap, outbox,
     permit::request_permit,
     relations::{Readiness, RelatedWrites, check_dependencies},
     success_writes::store_success_writes,
@@ -129,7 +129,10 @@ pub(super) struct Evaluation<'a> {
     /// For its own spend, or for the sum of its group.
     pub needs_approval: bool,
     terms: PolicyEvaluation,
-    is_stored: bool,
+    /// It had a held record before this evaluation.
+    pub is_stored: bool,
+    /// Its commit has the outcome `unknown`. See [`log_gap`].
+    pub may_repeat_webhook: bool,
 }
 
 /// Decides or holds an action. `context` attributes user writes to its submitter.
@@ -175,6 +178,7 @@ pub(super) fn evaluate_action(context: &mut Context<'_>, input: GateInput) -> Re
             let reply = hold_action(context, id, evaluation.record, cause, IndexEntry { condition, expires_at_ms })?;
             if matches!(reply, GateReply::Held { .. }) {
                 hold::store_content(context, id, &input.content, condition)?;
+                log_gap::record_first_holds(context, (!is_stored).then_some(&input))?;
             }
             return Ok(GateOutput::Answered(reply));
         }
@@ -213,6 +217,7 @@ impl<'a> Evaluation<'a> {
             )
         });
         id.check_content(&record.content_hash, &submission.content_hash)?;
+        let may_repeat_webhook = log_gap::may_have_sent_webhook(context.transaction, input, is_stored)?;
         let expires_at_ms =
             if let Decision::Held(hold) = &record.decision { hold.expires_at_ms } else { expires_at_ms };
         let stored_header = record.details.trail.as_ref().and_then(Trail::decode_header);
@@ -227,6 +232,7 @@ impl<'a> Evaluation<'a> {
             needs_approval: terms.needs_approval(submission),
             terms,
             is_stored,
+            may_repeat_webhook,
         })
     }
 
@@ -338,7 +344,7 @@ impl<'a> Evaluation<'a> {
         if let Some(key) = build_idempotency_key(submission)? {
             take_idempotency_key(context.transaction, key, id)?;
         }
-        if submission.executor == Executor::Cloud {
+        if submission.executor == Executor::Cloud && !self.may_repeat_webhook {
             outbox::enqueue_effect(context, id, submission, self.expires_at_ms)?;
         }
         if !self.input.content.principal.has_store() {
@@ -374,6 +380,10 @@ impl<'a> Evaluation<'a> {
     ) -> Result<()> {
         let GateInput { id, content: Content { submission, .. }, .. } = self.input;
         self.record.decide(transition, position, context.now_ms)?;
+        let has_open_outcome = self.record.get_commit().is_some_and(Commit::is_pending);
+        if has_open_outcome && self.may_repeat_webhook {
+            self.record.decision.apply(Transition::Finish(Outcome::Unknown.into()))?;
+        }
         self.update_trail()?;
         clear_refusal(context.transaction, &submission.reads, &mut self.record)?;
         if self.is_stored {
@@ -388,9 +398,7 @@ impl<'a> Evaluation<'a> {
         }
         match &submission.extension.relations {
             relations if relations.is_empty() => Ok(()),
-            relations if self.record.get_commit().is_some_and(Commit::is_pending) => {
-                relations.store(context.transaction, id)
-            }
+            relations if has_open_outcome => relations.store(context.transaction, id),
             _ => Relations::delete(context.transaction, id),
         }
     }

@@ -10,6 +10,7 @@ use super::{
     gate::{CheckResult, Evaluation, GateInput},
     get_policy, get_record, get_record_or_hold,
     hold::{self, Condition, Content, HoldIndex, IndexEntry},
+    log_gap,
     relations::advance_group,
     suspension::find_suspension,
     sync_wait::SyncWaits,
@@ -101,7 +102,10 @@ pub(super) fn evaluate_group(context: &mut Context<'_>, input: GateInput) -> Res
             for (evaluation, charge) in evaluations.iter_mut().zip(charges) {
                 let commit = evaluation.apply_commit(context, charge, position)?;
                 let entry = IndexEntry { condition: Condition::Submitter, expires_at_ms: evaluation.expires_at_ms };
-                entries.push((evaluation.input.id.clone(), commit.is_pending().then_some(entry)));
+                entries.push((
+                    evaluation.input.id.clone(),
+                    (commit.is_pending() && !evaluation.may_repeat_webhook).then_some(entry),
+                ));
                 evaluation.decide(context, &mut waits, Transition::Commit(commit), position)?;
             }
         }
@@ -285,6 +289,8 @@ fn hold_group(
         entries.push((&input.id, Some(IndexEntry { condition, expires_at_ms: *expires_at_ms })));
     }
     hold::set_index_entries(context, entries)?;
+    let first_holds = evaluations.iter().filter(|evaluation| !evaluation.is_stored);
+    log_gap::record_first_holds(context, first_holds.map(|evaluation| evaluation.input))?;
     Ok(GateReply::Held { record: evaluations.swap_remove(own_index).record, decision_delay_ms })
 }
 

@@ -13,6 +13,7 @@ mod group;
 mod hold;
 mod listing;
 mod local;
+mod log_gap;
 mod lookup;
 mod lost_report;
 mod lost_spend;
@@ -52,6 +53,7 @@ pub use self::{
         LocalContext, LocalDecision, UNSENT_DETAIL, build_no_handler_cause, commit_locally, evaluate_locally, is_gated,
         record_locally,
     },
+    log_gap::record_log_gap,
     lost_report::{get_lost_commit_status, merge_lost_reports, report_lost_commit},
     lost_spend::GuardedSpends,
     outbox::{OUTBOX_KEY, count_free_outbox_slots, get_outbox},

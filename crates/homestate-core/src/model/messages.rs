@@ -219,6 +219,8 @@ pub struct Attempt {
     pub age_ms: i64,
     /// A reading of the authority's clock from before the submission. It bounds `age_ms`.
     pub not_before_ms: Option<i64>,
+    /// No other session has had a request for this submission.
+    pub is_first_session: bool,
     /// The process that asks for the permit of [`Executor::Device`].
     pub process: Option<Process>,
     /// The submitter's cursor, if the request has overtaken pending writes. None of those touches its reads.

@@ -5,7 +5,10 @@ use crate::{
     contract::{self, Cause, Event},
     membership,
     request::{self, Context},
-    restore::{Input, RESTORE_KEY, Request, RestoreId, get_awaited_devices, get_hold_cause, get_restore_id, get_state},
+    restore::{
+        Input, RESTORE_KEY, Request, RestoreId, RestoreSource, get_awaited_devices, get_hold_cause, get_restore_id,
+        get_state,
+    },
     system,
     view::ItemView,
 };
@@ -86,6 +89,9 @@ pub fn apply_input(context: &mut Context<'_>, input: Input) -> Result<()> {
     let is_beginning = matches!(input, Input::Begin { .. });
     if previous.id == RestoreId::default() && !is_beginning {
         return Ok(());
+    }
+    if let Input::Begin { id, source: RestoreSource::Snapshot, position, now_ms, .. } = input {
+        contract::record_log_gap(context.transaction, id, position, now_ms)?;
     }
     let is_upload = input == Input::Upload;
     let is_report = matches!(input, Input::Report { .. });

@@ -181,6 +181,8 @@ declare_system_keys! {
     Erasure = "erasure", Authority, Household, ByValue;
     /// The last restore and its hold.
     Restore = "restore", Authority, Household, ByValue;
+    /// The last restore that may have lost archived commits.
+    LogGap = "log-gap", Authority, Household, ByValue;
     /// The position at which the last reupload ended.
     RepairHorizon = "repair", Authority, Household, ByValue;
     /// The positions of the reuploaded writes.

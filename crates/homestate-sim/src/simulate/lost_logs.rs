@@ -102,7 +102,6 @@ impl Household {
                         self.history.outcomes.record_gap_loss(action);
                         if self.dispatchers.effects.contains(&(*generation, action)) {
                             self.history.count_event("archive.lost_webhook");
-                            self.history.record(Operation::WebhookLost { action });
                         }
                     }
                     if self.may_have_forgotten(status.device) {

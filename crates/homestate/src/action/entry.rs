@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{OnceLock, Weak},
+    sync::{Arc, OnceLock, Weak},
 };
 
 use homestate_core::{
@@ -144,6 +144,8 @@ pub(super) struct Entry {
     pub send_deadline: Option<SendDeadline>,
     /// Is alive while a session awaits the answer to a request for the permit.
     pub permit_request: Weak<()>,
+    /// The session of its first request, or `None` if none has left. It dangles for that of an earlier process.
+    pub first_session: Option<Weak<()>>,
     /// Created by the first [`Self::watch_progress`].
     pub progress_changes: OnceLock<watch::Sender<()>>,
 }
@@ -228,6 +230,7 @@ impl Entry {
             submission: submission.into(),
             has_default_executor: false,
             submitter: None,
+            first_session: (!matches!(progress.phase, Phase::Unsent(_))).then(Weak::new),
             progress: progress.into(),
             encoded_bytes,
             revision: 0,
@@ -318,9 +321,15 @@ impl Entry {
         self.save(transaction, progress).map(|()| is_first)
     }
 
+    /// Records a request in `session`, and reports whether no other session has had one.
+    pub fn record_session(&mut self, session: &Arc<()>) -> bool {
+        self.first_session.get_or_insert_with(|| Arc::downgrade(session)).as_ptr() == Arc::as_ptr(session)
+    }
+
     /// Records that another instance of the store may have sent the action and started its effect. `original` is
     /// [`super::holder::Holder::original_id`].
     pub fn record_restore(&mut self, transaction: &StoreTransaction<'_>, original: Option<HolderId>) -> Result<()> {
+        self.first_session = Some(Weak::new());
         let original = original.filter(|_| matches!(self.progress.phase, Phase::Unsent(_)));
         let restriction =
             self.progress.restriction.or(original.map(|original| SendRestriction::Inherited { original }));

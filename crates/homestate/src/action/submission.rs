@@ -551,6 +551,7 @@ fn insert_entry<'a>(
         }
         step.holder.record_send(step.transaction, &submission)?;
     }
+    let first_session = (!matches!(phase, Phase::Unsent(_))).then(std::sync::Weak::new);
     let progress = Progress {
         // The session then needs no write of its own.
         phase: if is_sent_next { phase.apply(Event::Send) } else { phase },
@@ -564,6 +565,7 @@ fn insert_entry<'a>(
     entries.push(Entry {
         revision: step.revision,
         is_live,
+        first_session,
         ..Entry::insert(step.transaction, id, submission, has_default_executor, progress)?
     });
     Ok(entries.last_mut().expect("pushed above"))

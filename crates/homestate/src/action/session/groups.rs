@@ -84,6 +84,7 @@ impl ActionSession {
             if entry.record_send(step.transaction, step.process.nonce)? {
                 step.holder.record_send(step.transaction, &entry.submission)?;
             }
+            attempt.is_first_session &= entry.record_session(&self.identity);
             followers.push(build_sent_submission(&entry.submission));
         }
         Ok(has_released)

@@ -126,6 +126,8 @@ enum Wait {
 
 #[derive(Debug)]
 pub(crate) struct ActionSession {
+    /// See [`Entry::first_session`].
+    identity: Arc<()>,
     /// Present once the cloud has welcomed the session.
     connection_token: Option<Arc<()>>,
     /// Present while writes wait for the link.
@@ -211,6 +213,7 @@ impl ActionSession {
     pub fn new(store: &Store, is_welcomed: bool) -> Self {
         Self {
             connection_token: is_welcomed.then(|| store.actions.connection_token.clone()),
+            identity: Arc::default(),
             upload_token: None,
             in_flight: BTreeMap::new(),
             send_deadline_ms: None,

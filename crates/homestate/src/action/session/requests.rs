@@ -244,7 +244,11 @@ impl ActionSession {
                     _permit_request: permit_request,
                 };
                 is_renewing |= had_late_permit;
-                requests.push((request::Request::Contract(build_request(step, entry, is_lookup)), sent));
+                let mut request = build_request(step, entry, is_lookup);
+                if let Request::Submit { attempt, .. } = &mut request {
+                    attempt.is_first_session = entry.record_session(&self.identity);
+                }
+                requests.push((request::Request::Contract(request), sent));
                 (free_count, byte_count) = (free_count - 1, byte_count + request_bytes);
             }
         }
@@ -417,6 +421,7 @@ fn build_request(step: &Step<'_, '_>, entry: &Entry, is_lookup: bool) -> Request
     let attempt = if is_submittable(step, entry) {
         Attempt {
             age_ms: step.now.estimate_age_ms(progress.submitted_at),
+            is_first_session: false,
             not_before_ms: progress.not_before_ms,
             process: claims_permit(step, entry).then_some(step.process),
             overtaking_cursor: None,

@@ -1,5 +1,7 @@
 //! Webhooks and grants wait for the archive.
 
+mod gaps;
+
 use super::*;
 
 /// The cloud service submits the payment with a webhook.

@@ -2,6 +2,8 @@
 
 The `sh` and `python` blocks of a page run in order, in one shell in a scratch directory. `json` and `toml` blocks are
 parsed, and `rust` blocks must be doctests. A block with `not-run` after its language is skipped.
+
+The blocks of the previous release run too, with its examples and workloads and today's programs.
 """
 
 import json
@@ -17,6 +19,7 @@ import pytest
 import tomllib
 
 REPOSITORY = Path(__file__).parents[1]
+PREVIOUS_RELEASE = "984b730"
 PAGES = sorted(
     str(path.relative_to(REPOSITORY)) for glob in ["README.md", "docs/*.md"] for path in REPOSITORY.glob(glob)
 )
@@ -36,9 +39,14 @@ cargo() {
 """
 
 
-def read_blocks(page: str) -> list[tuple[str, str]]:
+def run_git(*arguments: str) -> bytes:
+    return subprocess.run(["git", *arguments], cwd=REPOSITORY, stdout=subprocess.PIPE, check=True).stdout
+
+
+def read_blocks(page: str, commit: str | None = None) -> list[tuple[str, str]]:
     """Returns the language and the text of each block that is not marked `not-run`."""
-    blocks = re.findall(r"^ *```([^\n]*)\n(.*?)^ *```", (REPOSITORY / page).read_text(), re.DOTALL | re.MULTILINE)
+    markdown = run_git("show", f"{commit}:{page}").decode() if commit else (REPOSITORY / page).read_text()
+    blocks = re.findall(r"^ *```([^\n]*)\n(.*?)^ *```", markdown, re.DOTALL | re.MULTILINE)
     return [(info, textwrap.dedent(text)) for info, text in blocks if "not-run" not in info.split()]
 
 
@@ -75,7 +83,8 @@ def run_script(script: str, directory: Path) -> str:
     (directory / "target").mkdir()
     (directory / "target/release").symlink_to(REPOSITORY / "target/debug")
     for name in ["Cargo.lock", "Cargo.toml", "crates", "examples", "workloads"]:
-        (directory / name).symlink_to(REPOSITORY / name)
+        if not (directory / name).exists():
+            (directory / name).symlink_to(REPOSITORY / name)
     environment = {name: value for name, value in os.environ.items() if not name.startswith("HOMESTATE_")}
     environment["XDG_STATE_HOME"] = str(directory / "state")
     options = {"cwd": directory, "env": environment, "stdout": subprocess.PIPE, "text": True, "start_new_session": True}
@@ -89,6 +98,10 @@ def run_script(script: str, directory: Path) -> str:
     return output
 
 
+def build_python_command(text: str) -> str:
+    return "python -c " + shlex.quote("import os; invite = os.getenv('invite')\n" + text)
+
+
 @pytest.mark.parametrize("page", [page for page in PAGES if read_blocks(page)])
 def test_code_blocks(page: str, tmp_path: Path) -> None:
     commands = []
@@ -96,7 +109,7 @@ def test_code_blocks(page: str, tmp_path: Path) -> None:
         if language == "sh":
             commands.append(text)
         elif language == "python":
-            commands.append("python -c " + shlex.quote("import os; invite = os.getenv('invite')\n" + text))
+            commands.append(build_python_command(text))
         elif language == "json":
             json.loads(text)
         elif language == "toml":
@@ -110,3 +123,32 @@ def test_code_blocks(page: str, tmp_path: Path) -> None:
             assert language in ["text", "mermaid"], f"no runner for language {language!r}; mark the block not-run"
     output = run_script("\n".join([PRELUDE, SETUP_SCRIPTS.get(page, ""), *commands]), tmp_path)
     assert EXPECTED_OUTPUTS.get(page, "") in output
+
+
+PREVIOUS_PAGES = [
+    page
+    for page in run_git("ls-tree", "--name-only", PREVIOUS_RELEASE, "README.md", "docs/").decode().split()
+    if page.endswith(".md") and read_blocks(page, PREVIOUS_RELEASE)
+]
+
+
+@pytest.mark.parametrize("page", PREVIOUS_PAGES)
+def test_code_blocks_of_the_previous_release(page: str, tmp_path: Path) -> None:
+    archive = run_git("archive", PREVIOUS_RELEASE, "examples", "workloads")
+    subprocess.run(["tar", "-x", "-C", tmp_path], input=archive, check=True)
+    previous_quick_start = read_blocks("docs/cli.md", PREVIOUS_RELEASE)[0][1]
+    commands = [PRELUDE, SETUP_SCRIPTS.get(page, "").replace(QUICK_START, previous_quick_start)]
+    for language, text in read_blocks(page, PREVIOUS_RELEASE):
+        if language == "sh":
+            commands.append(text)
+        elif language == "python":
+            commands.append(build_python_command(text))
+        elif language == "rust":
+            # Each has only functions, so it is compiled and not run.
+            options = ["--edition=2024", "--crate-type=lib", "--emit=metadata", "--out-dir", tmp_path, "-Adead_code"]
+            options += [f"--extern={name}=target/debug/lib{name}.rlib" for name in ["homestate", "homestate_powerloss"]]
+            options += ["-L", "target/debug/deps"]
+            subprocess.run(["rustc", *options, "-"], cwd=REPOSITORY, input=text, text=True, check=True)
+    if page == "docs/bindings.md":
+        commands.append("python examples/assistant/main.py cluster")
+    assert EXPECTED_OUTPUTS.get(page, "") in run_script("\n".join(commands), tmp_path)

@@ -6,7 +6,7 @@
 |---|---|
 | `backup/upgrade-whole-household.py` | Each release, and all three in turn: unsent writes, held actions, shares, guards and a pending webhook. Once more with the new nodes and devices killed at each sync and rename. Then a restore from the old backup and the continued archive |
 | `backup/upgrade.py`, `archive-upgrade.py`, `ledger-upgrade.py` | Mixed releases, the locations of lost clusters, and budget periods |
-| `test_code_blocks_of_the_previous_release` | The shell and Python blocks of 0.3.0's docs run unchanged, and its Rust blocks compile |
+| `test_code_blocks_of_the_previous_release` | The shell and Python blocks of 0.3.0's docs and its example assistant run unchanged, and its Rust blocks compile |
 
 strace counts calls per thread and per call, so the kills reach most steps of a migration and not every interleaving. A node is killed at
 its first 12 steps only.

@@ -100,8 +100,13 @@ impl Route {
 
     /// Records that the cloud has accepted a session at `address`. `hint` is the leader, if `address` is not.
     pub fn record_welcome(&mut self, address: &str, hint: Option<&str>) {
-        (self.failed_address, self.busy_shed_count) = (None, 0);
-        self.book.record_session(address, hint);
+        self.busy_shed_count = 0;
+        // A leader that was dialed last because of one failed session is not known to be unreachable. A device whose
+        // sessions end before they move would never dial it again.
+        let failed_address = self.failed_address.take();
+        if hint.is_none() || hint != failed_address.as_deref() || failed_address != self.book.preferred {
+            self.book.record_session(address, hint);
+        }
     }
 
     /// Records that a node has started its answer and then shed the handshake. It is alive and busy, and another node would
@@ -171,6 +176,18 @@ impl DialPlan {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn leader_is_dialed_first_again_after_a_failed_session_unless_a_dial_finds_it_unreachable() {
+        let mut route =
+            Route::new(AddressBook::new(vec!["leader:1".into(), "other:1".into()], Some("leader:1".into())));
+        route.record_failed_session("leader:1");
+        for expected in ["other:1", "leader:1"] {
+            assert_eq!(route.list_addresses(0)[0], expected);
+            route.record_welcome("other:1", Some("leader:1"));
+        }
+        assert_eq!(route.list_addresses(0)[0], "other:1");
+    }
 
     #[test]
     fn the_second_address_is_the_one_after_the_preferred_one() {

@@ -313,6 +313,11 @@ impl ClusterClock {
         }
     }
 
+    /// Returns a copy for other threads. It omits the stored time, which every write changes and no reader needs.
+    pub(super) fn copy_for_readers(&self) -> Self {
+        Self { stored_ms: 0, ..*self }
+    }
+
     /// Returns the time to store with the next write, or alone once the stored one is old.
     pub(super) fn take_time_to_store(&mut self, has_write: bool, monotonic_ms: u64) -> Option<u64> {
         let interval_ms = if has_write { 1 } else { STORE_INTERVAL_MS };

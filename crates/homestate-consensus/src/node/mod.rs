@@ -368,10 +368,11 @@ impl Node {
         }
         self.replicas.send_catch_up_appends(&mut self.context);
         self.context.emit_io();
-        if std::mem::replace(&mut self.published_clock, self.context.clock) != self.context.clock {
+        let clock = self.context.clock.copy_for_readers();
+        if std::mem::replace(&mut self.published_clock, clock) != clock {
             // First, so that the time is current when a new leadership is announced.
             self.context.outputs.retain(|output| !matches!(output, Output::ClockChanged(_)));
-            self.context.outputs.insert(0, Output::ClockChanged(self.context.clock));
+            self.context.outputs.insert(0, Output::ClockChanged(clock));
         }
     }
 

@@ -5,8 +5,6 @@
 
 use bytes::{Buf, Bytes, BytesMut};
 
-use crate::prefault_pages;
-
 pub(crate) const HEADER_BYTES: usize = 4;
 /// The most that is allocated on the strength of a length header alone.
 const MAX_RESERVE_BYTES: usize = 1 << 20;
@@ -31,7 +29,6 @@ fn allocate_frames(bytes: &[u8]) -> BytesMut {
         end = end.saturating_add(length);
     }
     let mut buffer = BytesMut::with_capacity(end.clamp(bytes.len(), bytes.len() + MAX_RESERVE_BYTES));
-    prefault_pages(&mut buffer.spare_capacity_mut()[..bytes.len()]);
     buffer.extend_from_slice(bytes);
     buffer
 }
@@ -64,8 +61,6 @@ impl InputBuffer {
         if self.current.capacity() - self.current.len() < body.len() {
             self.current.reserve(missing_bytes.min(MAX_RESERVE_BYTES));
         }
-        let prefaulted_bytes = body.len().min(self.current.capacity() - self.current.len());
-        prefault_pages(&mut self.current.spare_capacity_mut()[..prefaulted_bytes]);
         self.current.extend_from_slice(body);
         self.following = allocate_frames(following);
     }

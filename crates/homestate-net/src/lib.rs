@@ -17,7 +17,6 @@ mod identity;
 mod input_buffer;
 mod invite;
 mod output_queue;
-mod prefault;
 mod preview;
 mod protocol;
 mod proxy;
@@ -36,7 +35,6 @@ pub use frame::{Framed, decode_frame};
 pub use homestate_core::{encoding, shared_bytes};
 pub use identity::{DeviceIdentity, Identity, MAX_MEMBER_BYTES, validate_member};
 pub use invite::{Invite, InviteSecret};
-pub use prefault::prefault_pages;
 pub use protocol::{Priority, Protocol};
 pub use proxy::HttpProxy;
 pub use tls::{

@@ -54,7 +54,6 @@ impl Entry {
         let document = (ENTRY_FORMAT_VERSION, self);
         let byte_count = postcard::experimental::serialized_size(&document).expect("an entry is serializable");
         let mut bytes = Vec::with_capacity(byte_count);
-        homestate_net::prefault_pages(bytes.spare_capacity_mut());
         append_document(&mut bytes, &document).expect("an entry is serializable");
         bytes.into()
     }

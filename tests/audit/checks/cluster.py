@@ -1,6 +1,7 @@
 """The cluster's own promises: progress, witnesses during an outage, placements and external ids."""
 
-from .history import History, Violations
+from ..scenario import CLOUD
+from .history import History, Violations, describe_event
 
 
 def check_programs_neither_crash_nor_stall(history: History) -> Violations:
@@ -9,6 +10,14 @@ def check_programs_neither_crash_nor_stall(history: History) -> Violations:
 
 def check_recorder_has_no_error(history: History) -> Violations:
     yield from (event["detail"] for event in history.events["recorder_error"])
+
+
+def check_household_is_never_denied(history: History) -> Violations:
+    for error in history.events["error"]:
+        is_denial = error["status"] == 401 or error["status"] == 404 and "household" in error["detail"]
+        if error["replica"] == CLOUD and is_denial and "JWT" not in error["detail"]:
+            if not history.is_cluster_empty(error):
+                yield f"{describe_event(error)} got {error['status']}: {error['detail']}"
 
 
 def check_survivors_recover(history: History) -> Violations:

@@ -14,7 +14,7 @@ def check_effects_follow_commits(history: History) -> Violations:
     for effect in history.events["effect"]:
         request_id, time = effect["request_id"], effect["time"]
         submission, status = history.submissions.get(request_id), history.final_actions.get(request_id)
-        if request_id in history.commits:
+        if request_id in history.commits or history.is_commit_waived(request_id):
             continue
         # A store may lose its own commit before it has synchronized. The gate then refuses a retry as a duplicate.
         is_ungated = submission and submission["purpose"] in UNGATED_KINDS and effect["executor"] == "device"

@@ -25,7 +25,8 @@ def sum_charges(history: History, *budgets: str) -> int:
         if request_id in history.commits:
             total += history.final_actions[request_id]["charged"] or 0
         elif history.effects[request_id] and not may_be_void(history, request_id):
-            total += spend["amount"] if submission["replica"] in history.finals else 0
+            if submission["replica"] in history.finals and not history.is_commit_waived(request_id):
+                total += spend["amount"]
     return total
 
 

@@ -88,13 +88,11 @@ def check_idempotency_keys(history: History) -> Violations:
 
 def may_lose_decision(history: History, submission: Event, decision: Event) -> bool:
     """Returns whether every replica that had the decision may have lost it."""
-    replica, start, end = submission["replica"], decision["start"], decision["end"]
-    if history.find_loss_window(replica, submission["start"], end):
+    replica = submission["replica"]
+    if history.find_loss_window(replica, submission["start"], decision["end"]):
         if replica == CLOUD or decision["status"]["decided_at_ms"] is None:
             return True
-    # An override waives the finality of a decision that both the cloud and the device have lost.
-    is_overridden = any(override["time"] > end for override in history.events["override"])
-    return is_overridden and all(history.find_loss_window(name, start, end) for name in (CLOUD, replica))
+    return history.is_decision_waived(decision)
 
 
 def check_decisions_are_final(history: History) -> Violations:

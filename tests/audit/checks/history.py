@@ -95,6 +95,20 @@ class History:
     def is_near_restore(self, start: float, end: float) -> bool:
         return any(start <= restore["end"] + 1 and end >= restore["start"] - 5 for restore in self.events["restore"])
 
+    def is_cluster_empty(self, event: Event) -> bool:
+        """Returns whether the operator had bootstrapped a new cluster, and not yet restored it."""
+        return any(event["start"] <= e["end"] and event["end"] >= e["start"] for e in self.events["empty_cluster"])
+
+    def is_decision_waived(self, decision: Event) -> bool:
+        """An override waives the finality of a decision that both the cloud and the device have lost."""
+        start, end = decision["start"], decision["end"]
+        is_overridden = any(override["time"] > end for override in self.events["override"])
+        return is_overridden and all(self.find_loss_window(name, start, end) for name in (CLOUD, decision["replica"]))
+
+    def is_commit_waived(self, request_id: str) -> bool:
+        decision = self.find_first_decision(request_id, "committed")
+        return decision is not None and self.is_decision_waived(decision)
+
     def may_lose_write(self, event: Event) -> bool:
         """Returns whether a fault may have destroyed the only copy of what `event` wrote or read."""
         return any(

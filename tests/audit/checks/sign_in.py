@@ -14,8 +14,7 @@ def check_removed_members_are_refused(history: History) -> Violations:
 
 
 def check_valid_tokens_are_accepted(history: History) -> Violations:
-    """An empty cluster has no JWT settings until it is restored."""
     for error in history.events["error"]:
-        if error["replica"] == CLOUD and error["status"] == 401:
-            if not history.is_near_restore(error["start"], error["end"]):
+        if error["replica"] == CLOUD and error["status"] == 401 and "JWT" in error["detail"]:
+            if not history.is_cluster_empty(error):
                 yield f"{describe_event(error)} got 401: {error['detail']}"

@@ -1,6 +1,5 @@
 """Creates a cluster on loopback, and starts, stops and inspects its nodes."""
 
-import base64
 import itertools
 import re
 import signal
@@ -15,12 +14,12 @@ from . import identity_provider
 from .options import FIRST_NODE_PORT, PLACEMENT, PLACEMENT_REGIONS, TOPOLOGIES, WEBHOOK_PORT
 from .runner import Runner, Server, wait_until
 from .transport import Response
-from .webhook_target import WEBHOOK_SECRET
+from .webhook_target import write_new_secret
 
-WEBHOOK_CONFIG = f"""
+WEBHOOK_CONFIG = """
 [webhooks."*"]
-url = "http://127.0.0.1:{WEBHOOK_PORT}/"
-secret_file = "webhook.secret"
+url = "http://127.0.0.1:{port}/"
+secret_file = "{secret_file}"
 timeout_s = 2
 """
 # Odd seeds use these settings, so that checkpoints, snapshots and cache evictions are frequent.
@@ -61,6 +60,7 @@ class Cluster:
         exit_code, output = self.runner.run_command([*arguments, "--listen-ip", "127.0.0.1"])
         if exit_code != 0:
             raise RuntimeError(f"cluster init exited with {exit_code}: {output}")
+        write_new_secret(self.options.webhook_secret_file)
         for index, zone in enumerate(self.zones):
             self.deploy_node(index + 1, zone)
         self.wait_until_healthy("the start")
@@ -76,9 +76,9 @@ class Cluster:
 
     def deploy_node(self, node_id: int, zone: str) -> Node:
         directory = self.options.cluster_directory / "nodes" / str(node_id)
-        (directory / "webhook.secret").write_text("whsec_" + base64.b64encode(WEBHOOK_SECRET).decode())
         config = (directory / "node.toml").read_text()
-        config += "" if "[webhooks" in config else WEBHOOK_CONFIG
+        if "[webhooks" not in config:
+            config += WEBHOOK_CONFIG.format(port=WEBHOOK_PORT, secret_file=self.options.webhook_secret_file)
         for name, text in (("worker_thread_count", "3"), ("test_controls_file", '"test-controls.json"')):
             config = config if name in config else f"{name} = {text}\n{config}"
         for name, value in SMALL_LIMITS.items() if self.options.seed % 2 else ():
@@ -162,6 +162,6 @@ class Cluster:
                 )
 
     def create_backup(self) -> bool:
-        self.options.backup_directory.mkdir(exist_ok=True)
-        arguments = ["cluster", "backup", "--location", self.options.backup_directory, "--keep", 2]
+        self.runner.get_archive_directory().mkdir(exist_ok=True)
+        arguments = ["cluster", "backup", "--location", self.runner.get_archive_directory(), "--keep", 2]
         return self.runner.run_admin_command(*arguments) is not None

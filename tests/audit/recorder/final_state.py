@@ -80,7 +80,7 @@ def record_files(household: Household) -> None:
 def record_export(household: Household) -> None:
     """Records the default scope as the backups and the archive have it now."""
     options = household.runner.options
-    if not options.backup_directory.exists():
+    if not household.runner.get_archive_directory().exists():
         return
     command = [options.binary, "household", "export", "--cluster", options.cluster_directory]
     command += ["--household", household.id, "--at", int(time.time() * 1000)]

@@ -33,7 +33,7 @@ class Household:
         self.profile = PROFILES[runner.options.profiles[index]]
         self.handler_log_directory = runner.options.output_directory / f"effects{index}"
         self.handler_log_directory.mkdir()
-        self.service = CloudReplica(runner, household_id, CLOUD, runner.read_token("service"))
+        self.service = CloudReplica(runner, household_id, CLOUD)
         self.signed_in_member = CloudReplica(runner, household_id, "web", sign_token(household_id, "web"))
         self.devices: list[Device] = []
         self.unused_slots = itertools.count(index * SLOTS_PER_HOUSEHOLD)

@@ -65,5 +65,5 @@ class Options:
         return self.output_directory / "deployment"
 
     @property
-    def backup_directory(self) -> Path:
-        return self.output_directory / "backups"
+    def webhook_secret_file(self) -> Path:
+        return self.output_directory / "webhook.secret"

@@ -56,12 +56,21 @@ class Replica(ABC):
 class CloudReplica(Replica):
     """The cloud, with the service token or a member's JWT. Each request goes to a random node."""
 
-    def __init__(self, runner: Runner, household_id: str, member: str, token: str) -> None:
+    def __init__(self, runner: Runner, household_id: str, member: str, token: str | None = None) -> None:
         super().__init__(runner, CLOUD, member, "cloud", "member")
         self.household_id, self.token = household_id, token
 
     def get_endpoint(self) -> Endpoint:
-        return self.runner.get_node_endpoint(f"/v1/households/{self.household_id}", self.token)
+        # A new lineage replaces the service token.
+        token = self.token or self.runner.read_token("service")
+        return self.runner.get_node_endpoint(f"/v1/households/{self.household_id}", token)
+
+    def call_api(
+        self, operation: str, body: Json, timeout_s: float = 6, headers: dict[str, str] | None = None
+    ) -> Response:
+        if self.runner.shared.is_service_paused.value:
+            return NO_RESPONSE, {"error": "the service is paused"}
+        return super().call_api(operation, body, timeout_s, headers)
 
     def get_epoch(self) -> int:
         return int(self.runner.shared.cloud_epoch.value)
@@ -200,6 +209,7 @@ COMMAND_OPTIONS = ("replaces", "timeout_s", "peer", "transfer_id", "scope", "ref
 def build_command(operation: str, body: Json, handler: str) -> tuple[list[object], str]:
     """Returns the arguments and the standard input of the command that is equivalent to an HTTP request."""
     arguments: list[object] = [*operation.split("/")]
+    arguments += ["--prefix"] * operation.endswith("subscribe")
     arguments += [body[name] for name in ("key", "prefix", "name", "device") if name in body]
     stdin = ""
     if operation == "put":

@@ -91,7 +91,7 @@ def start_process(processes: list[BaseProcess], function: Callable[..., None], *
 def run_cluster(runner: Runner, processes: list[BaseProcess]) -> None:
     options, shared, cluster = runner.options, runner.shared, Cluster(runner)
     start_process(processes, run_proxies, shared)
-    start_process(processes, run_webhook_target, options.output_directory)
+    start_process(processes, run_webhook_target, options)
     cluster.start_cluster()
     cluster.household_ids = [cluster.create_household(index) for index in range(len(options.profiles))]
     households = [

@@ -8,6 +8,7 @@ import time
 import traceback
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Any
 
 from ..record import Json, RecordWriter, get_time
@@ -109,6 +110,9 @@ class Runner:
 
     def read_token(self, name: str) -> str:
         return (self.options.cluster_directory / f"{name}.token").read_text().strip()
+
+    def get_archive_directory(self) -> Path:
+        return self.options.output_directory / f"archive{self.shared.lineage_index.value}"
 
     def get_node_endpoint(self, base_path: str, token: str, port: int | None = None) -> Endpoint:
         """Without `port`, it chooses a random node."""

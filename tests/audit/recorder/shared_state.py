@@ -22,6 +22,10 @@ class SharedState:
         self.cloud_epoch = FORK_CONTEXT.RawValue("i", 0)
         self.is_started = FORK_CONTEXT.RawValue("i", 0)
         self.is_restoring = FORK_CONTEXT.RawValue("i", 0)
+        # While it is set, the cloud service and the signed-in members send nothing.
+        self.is_service_paused = FORK_CONTEXT.RawValue("i", 0)
+        # The number of recoveries without the archive.
+        self.lineage_index = FORK_CONTEXT.RawValue("i", 0)
         self.is_stopping = FORK_CONTEXT.RawValue("i", 0)
         self.running_store_fault_count = FORK_CONTEXT.Value("i", 0)
         # By household index: whether it is set up, and whether it has reached its operation and fault counts.

@@ -12,14 +12,19 @@ from typing import Any
 from ..record import CLUSTER_RECORD, RecordWriter
 from ..scenario import get_mode_outcome
 from ..values import decode_value
-from .options import WEBHOOK_PORT
+from .options import WEBHOOK_PORT, Options
 
-WEBHOOK_SECRET = b"audit-secret-audit-secret-audit!"
+SECRET_PREFIX = "whsec_"
+
+
+def write_new_secret(path: Path) -> None:
+    path.write_text(SECRET_PREFIX + base64.b64encode(random.randbytes(32)).decode())
 
 
 class WebhookServer(ThreadingHTTPServer):
     request_queue_size = 1024
     record: RecordWriter
+    secret_file: Path
 
     def handle_error(self, *arguments: Any) -> None:
         """Ignores the requests that a killed node has truncated."""
@@ -34,7 +39,8 @@ class WebhookHandler(BaseHTTPRequestHandler):
     def has_valid_headers(self, body: bytes) -> bool:
         webhook_id = self.headers["webhook-id"]
         message = f"{webhook_id}.{self.headers['webhook-timestamp']}.".encode() + body
-        signature = base64.b64encode(hmac.digest(WEBHOOK_SECRET, message, "sha256")).decode()
+        secret = base64.b64decode(self.server.secret_file.read_text().removeprefix(SECRET_PREFIX))
+        signature = base64.b64encode(hmac.digest(secret, message, "sha256")).decode()
         return signature in self.headers["webhook-signature"] and self.headers["Idempotency-Key"] == f'"{webhook_id}"'
 
     def do_POST(self) -> None:
@@ -68,7 +74,8 @@ class WebhookHandler(BaseHTTPRequestHandler):
         self.wfile.write(reply)
 
 
-def run_webhook_target(output_directory: Path) -> None:
+def run_webhook_target(options: Options) -> None:
     server = WebhookServer(("127.0.0.1", WEBHOOK_PORT), WebhookHandler)
-    server.record = RecordWriter(output_directory, CLUSTER_RECORD)
+    server.record = RecordWriter(options.output_directory, CLUSTER_RECORD)
+    server.secret_file = options.webhook_secret_file
     server.serve_forever()

@@ -91,12 +91,15 @@ MUTATIONS: dict[str, Mutation] = {
     "sign_in.invalid_tokens_are_refused": lambda history: accept_probes(history, "invalid_token"),
     "sign_in.removed_members_are_refused": lambda history: accept_probes(history, "removed_member"),
     "sign_in.valid_tokens_are_accepted": lambda history: history.events["error"].append(
-        build_error(history, status=401, replica=CLOUD)
+        build_error(history, status=401, replica=CLOUD, detail="the JWT is refused")
     ),
     "search.search_hits_match": add_wrong_hit,
     "search.search_is_complete": lambda history: update_all(history.events["search"], hits={}),
     "cluster.programs_neither_crash_nor_stall": lambda history: append_event(history, "failure", detail="a panic"),
     "cluster.recorder_has_no_error": lambda history: append_event(history, "recorder_error", detail="a traceback"),
+    "cluster.household_is_never_denied": lambda history: history.events["error"].append(
+        build_error(history, status=404, replica=CLOUD, detail="not found: the household")
+    ),
     "cluster.survivors_recover": lambda history: history.events["outage_step"][0].update(unready_groups=[{"shard": 1}]),
     "cluster.placement": move_replicas_abroad,
     "cluster.external_id": lambda history: history.events["creation"][-1].update(household_id="0-0"),

@@ -11,13 +11,14 @@ LAST_REQUEST_ID = "last:0"
 
 class EventFeedConsumer:
     def __init__(self, runner: Runner) -> None:
-        self.runner, self.token = runner, runner.read_token("service")
+        self.runner = runner
         self.cursor: str | None = None
         self.finished_households: set[str] = set()
 
     def poll_page(self) -> None:
         body: Json = {"wait_s": 0.5, "limit": 200} | ({"after": self.cursor} if self.cursor else {})
-        status, page = self.runner.get_node_endpoint("/v1", self.token).send_request("events", body)
+        endpoint = self.runner.get_node_endpoint("/v1", self.runner.read_token("service"))
+        status, page = endpoint.send_request("events", body)
         if status != 200:
             time.sleep(0.1)
             return
@@ -32,4 +33,7 @@ class EventFeedConsumer:
 
     def follow_events(self) -> None:
         while not self.runner.is_closed:
-            self.poll_page()
+            if self.runner.shared.is_service_paused.value:
+                time.sleep(0.1)
+            else:
+                self.poll_page()

@@ -7,6 +7,7 @@ from random import Random
 
 from ...record import get_time
 from ..clients.workload import Workload
+from ..household import require_call
 from ..replicas import Device
 from ..shared_state import LinkMode
 
@@ -102,4 +103,17 @@ def join_device(workload: Workload, device: Device, generator: Random) -> None:
     if household.profile.device_count == 5 and len(household.list_active_devices()) < 6:
         kind, is_leaf = generator.choice(["daemon", "command"]), generator.random() < 0.3
         if new_device := household.add_device(kind, "member", generator.randrange(2), is_leaf):
+            # A leaf shows nothing before its first sync.
+            if is_leaf:
+                new_device.require_sync("after its join")
             workload.start_replica_clients(new_device)
+
+
+def resubscribe_leaves(workload: Workload, device: Device, generator: Random) -> None:
+    """Drops a prefix that no action without writes has read, and downloads it again."""
+    for leaf in [device for device in workload.household.list_active_devices() if device.is_leaf]:
+        body = {"prefix": generator.choice(["chain/", "erase/", "register/hot/", "register/memo/"])}
+        leaf.call_api("scope/unsubscribe", body)
+        time.sleep(generator.uniform(0, 2))
+        require_call(leaf, "scope/subscribe", body)
+        leaf.require_sync("after it has subscribed")

@@ -100,7 +100,7 @@ def damage_node_files(cluster: Cluster, node: Node, generator: Random) -> None:
 
 
 def back_up_cluster(cluster: Cluster, node: Node, generator: Random) -> None:
-    arguments = ["cluster", "verify-backup", "--location", cluster.options.backup_directory]
+    arguments = ["cluster", "verify-backup", "--location", cluster.runner.get_archive_directory()]
     if not wait_until(cluster.create_backup) or not cluster.runner.run_admin_command(*arguments, attempt_count=3):
         cluster.runner.record_failure("backup or verify-backup failed")
 

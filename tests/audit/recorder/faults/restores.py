@@ -1,7 +1,9 @@
 """The loss of a majority of disks, and the restore from the backup and the archive."""
 
+import contextlib
 import shutil
 import time
+from collections.abc import Iterator
 from random import Random
 
 from ...record import get_time
@@ -10,41 +12,57 @@ from ..cluster import Cluster, Node
 from ..options import PROFILES, STALL_TIMEOUT_S
 from ..runner import wait_until
 from ..transport import NO_RESPONSE
+from ..webhook_target import write_new_secret
 
 # The archive is assumed to have what the cloud committed this long before its location became unreachable.
 MAX_ARCHIVE_LAG_S = 5
 
 
-def lose_disks_and_restore(cluster: Cluster, is_complete: bool, generator: Random) -> None:
-    """An outage of the backup location first makes the lost part of the log up to 8 s long."""
-    runner, location = cluster.runner, cluster.options.backup_directory
+def lose_disks(cluster: Cluster, nodes: list[Node], window_start: float) -> None:
+    """Leaves `nodes` stopped. The cloud may lose what it has received since `window_start`."""
+    cloud_epoch = cluster.runner.shared.cloud_epoch
+    cloud_epoch.value += 1
+    cluster.kill_nodes(nodes)
+    time.sleep(0.3)
+    cloud_epoch.value += 1
+    cluster.runner.record_event("loss_window", replica=CLOUD, fault="restore", start=window_start, end=get_time())
+    for node in nodes:
+        shutil.rmtree(node.data_directory)
+
+
+def start_empty_nodes(cluster: Cluster, nodes: list[Node]) -> None:
+    cluster.start_nodes(nodes)
+    wait_until(lambda: all(cluster.call_admin_api(node, "GET", "node", {})[0] != NO_RESPONSE for node in nodes))
+    time.sleep(4)
+
+
+def run_restore_command(cluster: Cluster, *arguments: object) -> None:
+    if cluster.runner.run_admin_command("cluster", "restore", *arguments, attempt_count=5) is None:
+        cluster.runner.record_failure(f"cluster restore {arguments} failed 5 times")
+
+
+def restore_from_archive(cluster: Cluster, is_complete: bool, generator: Random) -> None:
+    """An outage of the archive's location first makes the lost part of the log up to 8 s long."""
+    runner, location = cluster.runner, cluster.runner.get_archive_directory()
     nodes = cluster.list_nodes() if is_complete else generator.sample(cluster.list_nodes(), 2)
-    start, outage_s, unmounted = get_time(), generator.choice([0, 3, 8]), location.with_name("backups-unmounted")
+    start, outage_s, unmounted = get_time(), generator.choice([0, 3, 8]), location.with_name("archive-unmounted")
     if outage_s:
         location.rename(unmounted)
         location.touch()
         time.sleep(outage_s)
-    runner.shared.cloud_epoch.value += 1
-    cluster.kill_nodes(nodes)
-    time.sleep(0.3)
-    runner.shared.cloud_epoch.value += 1
-    runner.record_event("loss_window", replica=CLOUD, fault="restore", start=start - MAX_ARCHIVE_LAG_S, end=get_time())
+    lose_disks(cluster, nodes, start - MAX_ARCHIVE_LAG_S)
     if outage_s:
         location.unlink()
         unmounted.rename(location)
-    for node in nodes:
-        shutil.rmtree(node.data_directory)
-    cluster.start_nodes(nodes)
-    if is_complete and generator.random() < 0.3:
+    start_empty_nodes(cluster, nodes)
+    start, is_bootstrapped = get_time(), is_complete and generator.random() < 0.3
+    if is_bootstrapped:
         # A restore needs no bootstrap, but must also work after one.
         runner.require_admin_command("cluster", "bootstrap")
         cluster.wait_until_healthy("the bootstrap of an empty cluster")
-    else:
-        wait_until(lambda: all(cluster.call_admin_api(node, "GET", "node", {})[0] != NO_RESPONSE for node in nodes))
-        time.sleep(4)
-    arguments = ["cluster", "restore", "--location", location, *["--stalled-shards"] * (not is_complete)]
-    if runner.run_admin_command(*arguments, attempt_count=5) is None:
-        runner.record_failure(f"{arguments} failed 5 times")
+    run_restore_command(cluster, "--location", location, *["--stalled-shards"] * (not is_complete))
+    if is_bootstrapped:
+        runner.record_event("empty_cluster", start=start, end=get_time())
 
 
 def wait_for_hold(cluster: Cluster, household_id: str, may_override: bool) -> None:
@@ -65,18 +83,17 @@ def wait_for_hold(cluster: Cluster, household_id: str, may_override: bool) -> No
         runner.record_failure(f"the restore hold of {household_id} does not end: {awaited}")
 
 
-def run_restores(cluster: Cluster, is_complete: bool, generator: Random) -> None:
-    """Restores once or twice, and disturbs a node during the holds."""
+@contextlib.contextmanager
+def begin_restore(cluster: Cluster, generator: Random) -> Iterator[None]:
+    """Excludes the faults of stores. Afterwards it may disturb a node, and waits until every hold has ended."""
     shared = cluster.runner.shared
-    if not cluster.options.backup_directory.exists() or generator.random() < 0.3:
+    if not cluster.runner.get_archive_directory().exists() or generator.random() < 0.3:
         wait_until(cluster.create_backup)
     shared.is_restoring.value = 1
     wait_until(lambda: shared.running_store_fault_count.value == 0, 2 * STALL_TIMEOUT_S)
     time.sleep(generator.uniform(2.5, 3.5))
     start = get_time()
-    for index in range(generator.choice([1, 1, 2])):
-        lose_disks_and_restore(cluster, is_complete or index > 0, generator)
-        time.sleep(generator.random() * 1.5)
+    yield
     choice, node = generator.random(), generator.choice(cluster.list_nodes())
     if choice < 0.4:
         node.server.pause_process(1)
@@ -89,9 +106,44 @@ def run_restores(cluster: Cluster, is_complete: bool, generator: Random) -> None
     shared.is_restoring.value = 0
 
 
+def run_restores(cluster: Cluster, is_complete: bool, generator: Random) -> None:
+    """A second restore may interrupt the holds of the first."""
+    with begin_restore(cluster, generator):
+        for index in range(generator.choice([1, 1, 2])):
+            restore_from_archive(cluster, is_complete or index > 0, generator)
+            time.sleep(generator.random() * 1.5)
+
+
 def restore_cluster(cluster: Cluster, node: Node, generator: Random) -> None:
     run_restores(cluster, True, generator)
 
 
 def restore_shards(cluster: Cluster, node: Node, generator: Random) -> None:
     run_restores(cluster, False, generator)
+
+
+def restore_without_archive(cluster: Cluster, node: Node, generator: Random) -> None:
+    """Restores a backup that is several seconds old, so the devices must return everything after it.
+
+    Such a recovery may lose the service's requests and repeat webhooks, so both are paused from before the backup.
+    """
+    runner, shared = cluster.runner, cluster.runner.shared
+    backup = cluster.options.output_directory / f"backup{shared.lineage_index.value}"
+    backup.mkdir()
+    with begin_restore(cluster, generator):
+        shared.is_service_paused.value = 1
+        runner.require_admin_command("cluster", "pause-outbox")
+        # Outlasts the timeouts of the service's requests and of the webhooks.
+        time.sleep(7)
+        start = get_time()
+        runner.require_admin_command("cluster", "backup", "--location", backup)
+        time.sleep(generator.uniform(2, 10))
+        lose_disks(cluster, cluster.list_nodes(), start)
+        start_empty_nodes(cluster, cluster.list_nodes())
+        shared.lineage_index.value += 1
+        archive = runner.get_archive_directory()
+        archive.mkdir()
+        run_restore_command(cluster, "--location", backup, "--new-lineage", "--archive", archive)
+        write_new_secret(cluster.options.webhook_secret_file)
+        runner.require_admin_command("cluster", "resume-outbox")
+        shared.is_service_paused.value = 0

@@ -29,6 +29,7 @@ CLUSTER_FAULTS = [
     outages.lose_failure_domain,
     restores.restore_cluster,
     restores.restore_shards,
+    restores.restore_without_archive,
 ]
 DEVICE_FAULTS = [
     devices.cut_link,
@@ -43,6 +44,7 @@ DEVICE_FAULTS = [
     devices.compact_stores,
     devices.isolate_device,
     devices.join_device,
+    devices.resubscribe_leaves,
 ]
 STORE_FAULTS = [stores.restore_store, stores.copy_store, stores.damage_store, stores.remove_device]
 FAULT_NAMES = [fault.__name__ for fault in (*CLUSTER_FAULTS, *DEVICE_FAULTS, *STORE_FAULTS)]

@@ -13,12 +13,16 @@ use homestate_net::{
 };
 use tokio::net::TcpStream;
 
-use crate::{Node, NodeError, NodeResult};
+use crate::{Node, NodeError, NodeResult, bootstrap::check_restore_complete};
 
 pub(crate) async fn serve_request(node: &Arc<Node>, accepted: Accepted<TcpStream>) -> homestate_net::Result<()> {
     let client = accepted.identity.clone().zip(accepted.get_certificate().map(<[u8]>::to_vec));
     let mut framed = Framed::new(accepted.stream, enrollment::MAX_FRAME_BYTES);
-    let response: enrollment::Response = match issue_certificate(node, framed.receive().await?, client).await {
+    let (request, phase) = (framed.receive().await?, node.get_archive_setting().map(|setting| setting.phase));
+    let result = issue_certificate(node, request, client).await;
+    // A restore may still bring the invite or the device.
+    let result = result.map_err(|error| check_restore_complete(node, phase).err().unwrap_or(error));
+    let response: enrollment::Response = match result {
         Ok(issued) => Ok(issued),
         Err(NodeError::Unavailable(cause)) => Err(Refusal::Unavailable(cause)),
         Err(NodeError::Core(Error::PermissionDenied(cause))) => Err(Refusal::Rejected(cause)),

@@ -188,7 +188,7 @@ async fn send_enrollment(address: &str, connector: Connector, request: enrollmen
     enrollment::send_request(&connector, connect_tcp(address).await.unwrap(), &request).await.unwrap()
 }
 
-async fn enroll(address: &str, invite: &Invite, key: &DeviceKey) -> enrollment::Response {
+pub async fn enroll(address: &str, invite: &Invite, key: &DeviceKey) -> enrollment::Response {
     let request = enrollment::Request::Enroll {
         is_leaf: false,
         household: invite.household,

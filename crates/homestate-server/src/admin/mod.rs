@@ -115,6 +115,8 @@ fn build_routes() -> Routes {
             "Report the state of the node that receives the request.")
         .add::<(), Done, _>(Method::POST, "/node/bootstrap", crate::bootstrap::allow_bootstrap,
             "Let this node form a new cluster with the other initial nodes, if all their disks are empty.")
+        .add::<(), Done, _>(Method::POST, "/node/announce-restore", crate::bootstrap::announce_restore,
+            "Before a bootstrap: answer 503 instead of 404 for a household, until a restore is complete.")
         .add::<(), DiskConfirmed, _>(Method::POST, "/node/confirm-disk", confirm_disk,
             "Assert that this node's disk is neither old nor empty. A wrong assertion can lose confirmed data.")
         .add::<ConfirmClock, Done, _>(Method::POST, "/node/confirm-clock", confirm_clock,

@@ -18,15 +18,21 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 impl ClusterDirectory {
     /// Lets empty nodes form a cluster, and waits until every shard has a leader. Returns false, and changes nothing, if
-    /// a node already belongs to one.
-    pub async fn bootstrap_cluster(&self) -> Result<bool> {
+    /// a node already belongs to one. With `precedes_restore`, the new cluster denies no household until it is restored.
+    pub async fn bootstrap_cluster(&self, precedes_restore: bool) -> Result<bool> {
         let (client, deadline) = (self.build_admin_client()?, Instant::now() + FORMATION_TIMEOUT);
         let mut has_sent = false;
         loop {
             let status = client.get_cluster_status().await?;
             let obstacle = if status.is_unformed() {
                 has_sent = true;
-                self.send_bootstrap(&client).await.err().unwrap_or_else(|| anyhow!("the nodes do not reach each other"))
+                let send_requests = async {
+                    if precedes_restore {
+                        self.call_initial_nodes(&client, "/v1/admin/node/announce-restore").await?;
+                    }
+                    self.send_bootstrap(&client).await
+                };
+                send_requests.await.err().unwrap_or_else(|| anyhow!("the nodes do not reach each other"))
             } else if status.nodes.iter().all(|node| !node.up) {
                 anyhow!("no node answers; empty nodes answer only a cluster directory with {AUTHORITY_FILE}")
             } else if has_sent && !status.stalled_shards.is_empty() {
@@ -41,10 +47,14 @@ impl ClusterDirectory {
         }
     }
 
-    /// Sends the request to each initial node that is still a member, once.
     pub(super) async fn send_bootstrap(&self, client: &AdminClient) -> Result<()> {
+        self.call_initial_nodes(client, "/v1/admin/node/bootstrap").await
+    }
+
+    /// Posts to `path` on each initial node that is still a member, once.
+    async fn call_initial_nodes(&self, client: &AdminClient, path: &str) -> Result<()> {
         let calls = self.manifest.bootstrap.initial_nodes.iter().map(async |node| {
-            match client.call_node::<Done>(node.id, Method::POST, "/v1/admin/node/bootstrap", &()).await {
+            match client.call_node::<Done>(node.id, Method::POST, path, &()).await {
                 Ok(_) | Err(AdminError::UnknownNode(_)) => Ok(()),
                 Err(error) => Err(error).with_context(|| format!("node {} has not accepted the request", node.id)),
             }

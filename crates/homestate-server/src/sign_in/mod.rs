@@ -146,7 +146,10 @@ impl VerifiedToken {
         if node.health.check_health().await.is_err() || forward::confirm_map(node).await.is_err() {
             return Err(NodeError::from_unavailable("this node refuses the token, and cannot reach the cluster"));
         }
-        let latest = get_auth_setting(node);
+        let (phase, latest) = (node.get_archive_setting().map(|archive| archive.phase), get_auth_setting(node));
+        if latest.is_none() {
+            crate::bootstrap::check_restore_complete(node, phase)?;
+        }
         if latest == setting { result } else { Self::verify_with(node, latest, token).await }
     }
 

@@ -44,7 +44,7 @@ pub struct ReplaceIssuerArgs {
 }
 
 pub async fn bootstrap_cluster(cluster: ClusterArgs) -> Result<Output> {
-    let is_new = cluster.open_directory()?.bootstrap_cluster().await?;
+    let is_new = cluster.open_directory()?.bootstrap_cluster(false).await?;
     let text = if is_new { "The nodes have formed a cluster." } else { "The nodes already belong to a cluster." };
     Ok(Output::new(&json!({ "created": is_new }), text))
 }

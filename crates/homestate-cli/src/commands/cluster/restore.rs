@@ -75,7 +75,7 @@ pub async fn run_restore(args: RestoreArgs) -> Result<Output> {
     let RestoreArgs { backup, household, allow_gaps, take_over, new_lineage, drill, .. } = args;
     ensure!(!new_lineage || args.archive.is_some(), "--new-lineage needs --archive, with an unused location");
     if household.is_none() {
-        directory.bootstrap_cluster().await?;
+        directory.bootstrap_cluster(true).await?;
     }
     let client = directory.build_admin_client()?;
     let location = args.location.clone().or(get_archive_status(&client).await?.location);

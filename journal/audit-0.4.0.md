@@ -1,32 +1,75 @@
 # The record audit of 0.4.0
 
-A recorder that shares no code with the product ran real nodes, daemons and commands on one machine, at load averages of 60 to 310. It logged what each client sent and received, and checked that record against the [promises](../docs/guarantees.md). It is a Python script that is not yet in this repository.
+[`tests/audit`](../tests/audit) shares no code with the product, and was written by a model that wrote none of the product before it. It runs real
+nodes, daemons and commands on one machine, records what each client sends and receives, and checks that record against the promises.
+
+```sh not-run
+bash .ci/install && cargo build --release
+unshare --net bash -c 'ip link set lo up && target/ci/python/bin/python -m tests.audit run target/release/homestate --seed 1 --topology regions'
+```
+
+A run injects each of 21 cluster faults once, and takes 6 to 10 minutes. The topologies are `three`, `five`, `six` and `regions`.
 
 ## Promises and checks
 
-| Promise | Checked in the record |
-|---|---|
-| P1 | Every acknowledged write is live or superseded by one that had read it. No superseded value returns, and no rejected write shows. Every replica, change feed and archive export ends equal. A loss by damage is reported. |
-| P2 | A read shows the dependencies of each write, whole transactions, its replica's own writes, and what a completed sync must have brought. |
-| P3 | Gated counters have no gap or repeat. No commit misses a confirmed rule or that of a `fresh_from` device. No decision changes. No webhook or handler runs twice, or without a commit. |
-| P4 | An isolated device spends at most its share. The ledger equals the sum of the charges, within the limit and with no overdraft. |
-| P5 | No gated action commits offline, after its expiry, against the policy, on a flagged read or from a removed device. |
-| P6 | Every refusal has a cause in the record, and every action is decided in the end. |
+Each row is a module of `tests/audit/checks`. For each of their 82 checks, a test plants a violation in a real record and expects a report.
 
-The checker reported each of 28 corruptions that were planted in a passing record.
+| Promise | Module | Checked in the record |
+|---|---|---|
+| P1 | `durability` | Every acknowledged write is live or superseded by one that had read it. No superseded, rejected or corrupt value shows. A retry is stored once. A loss by damage is reported |
+| P1 | `convergence` | The items, decisions and budgets of every replica, each change feed's mirror and the archive's export end equal. Conflicts are flagged |
+| P2 | `causality` | A read shows each write's dependencies, whole transactions, its replica's own writes, and what a complete sync must have brought |
+| P3 | `gate` | Gated counters have no gap or repeat. No commit misses a confirmed rule or that of a `fresh_from` device. A late write contests, and nothing else does. An idempotency key commits once. No decision changes |
+| P3 | `effects` | No webhook or handler runs twice, without a commit or during a pause. Payloads, signatures, outcomes, reports, refunds and charges are right |
+| P4 | `escrow` | An isolated device spends at most its share. The ledger equals the sum of the charges, within the limit and with no overdraft |
+| P5 | `contracts` | No action commits offline if gated, after its expiry, against the policy, on a flagged read or from a removed device. An isolated device reads and writes |
+| P6 | `justification` | Every refusal has a cause in the record, and every action is decided in the end |
+| Approvals | `approvals` | A spend above the threshold commits and runs only after an approval. A member or an ordinary token cannot approve. The approver sees the submitted content |
+| Groups, sequences | `plans` | A group commits whole. An effect, and a dependent's commit, follow their predecessors' success. `writes` exist exactly after a commit, and `writes_on_success` after a success |
+| Allowances | `allowances` | A spend counts at both levels, within both limits. `contracts` checks that only its member spends it |
+| `not_before` | `schedules` | Nothing commits or runs early |
+| Audit trail | `audit_trail` | The cloud and a device show a commit's member, approver, read versions and payload, after restores too |
+| Private scopes | `privacy` | An outsider gets an error, lists no private item or action, and has no plaintext in its files. No node logs a key |
+| Leaves | `leaves` | A leaf ends with exactly its subscription and refuses other reads. All other checks apply to it too |
+| Erasure | `erasure` | What the cloud had is gone from each replica after its next sync, from its files, and after restores. A later put stays |
+| Event feed | `event_feed` | Since the last reset it has every decision, outcome and `contested`, in order. No event is untrue or private. Only a restore resets it |
+| Sign-in | `sign_in` | A valid JWT is accepted. An expired, forged or foreign one and a removed member's are refused, after restores too. A signed-in member runs the whole workload |
+| Search | `search` | The hits are exactly the items with the word |
+| Witnesses, regions | `cluster` | During the loss of a node, zone or region, every shard recovers from restarts with any disk. No replica or witness leaves its placement. No existing household is denied, and no program crashes or stalls |
+
+The checks allow a loss only inside a recorded window of a fault that destroys an only copy. Within a restore or such a window they
+accept any refusal, so P6 is not checked there. The search of files cannot see compressed bytes: it finds live keys in devices' stores, but found none on a node.
 
 ## Faults
 
 | Target | Faults |
 |---|---|
 | A node | Killed, stopped, paused, flapping, partitioned, slow, with dropped replies, damaged files, an old or an empty disk; drained and replaced |
-| The cluster | All nodes killed; restores of all or of stalled shards, after up to 8 s without the archive; a paused outbox; revoked escrow |
-| During an outage of a node or zone | Survivors restart with their own, an old or an empty disk, or all at once; backups; a stop after `safe-to-stop`; `add-shards`, which is refused |
-| A device | Killed, paused, isolated, on cut, slow or short-lived links; restored, copied, damaged or removed |
+| The cluster | All nodes killed; a paused outbox; revoked escrow; restores of all or of stalled shards, after up to 8 s without the archive; a restore of a backup without the archive |
+| During an outage of a node, zone or region | Survivors restart with their own, an old or an empty disk, or all at once; backups; a stop after `safe-to-stop` |
+| A device | Killed, paused, isolated, on cut, slow or short-lived links; restored, copied, damaged or removed; a leaf unsubscribes and subscribes again |
 
-## Runs
+A restore without the archive may lose the service's writes and repeat webhooks, so the recorder pauses both from before that backup.
 
-Development builds of four commits. Runs 9 to 11 used the last, shortly before the freeze.
+## Runs with every feature
+
+@RUNS@
+
+| | Finding | Cause | Result |
+|---|---|---|---|
+| D | A group on a copied store never returned. Every later write on it, and every sync of its original, waited too | Each action of the group locked the holder index, and the second waited for the first's lock. Any store that had lost or replaced its guard was affected. The simulator's guards are in memory and have no lock | Fixed: `store_with_another_holder_submits_a_group` |
+| E | For about 8 s of each `cluster restore`, the service got 404 for existing households, and members 401 | The command forms an empty cluster first, which answered as such. After a failed restore that lasted until the next one | Fixed: such a cluster answers 503 until the restore is complete. `cluster_that_a_restore_forms_denies_no_household_until_that_is_complete` |
+| F | Two effects had no commit in the end | As finding C below: an override after both the cloud and the only store had lost the commits. Each had been answered as committed, and neither ran twice | The checks of effects and charges now allow the case that the check of decisions already did |
+
+After an explicit `cluster bootstrap`, the empty cluster still answers 404 until its restore starts, because nothing tells it from a new one.
+
+Not covered: power loss with unsynced writes, wrong clocks, purges and other work that takes days, S3, MCP, the bindings, upgraded data, `--accept-loss`, a
+restore of a guard's files, `scope delete`, the removal of a member with devices, a JWKS URL, and more than six households at once.
+
+## Before the features of this release
+
+The recorder was then one script with the checks of P1 to P6, which reported each of 28 planted corruptions. It ran at load averages of
+60 to 310. Development builds of four commits. Runs 9 to 11 used the last, shortly before the freeze.
 
 | Run | Nodes | Seconds | Reads | Item writes | Actions | Faults | Outages | Restores | Findings |
 |---|---|---|---|---|---|---|---|---|---|
@@ -54,11 +97,9 @@ Writes were lost only with their only copy: in a store that was rolled back, dam
 
 The work on outages also found [two sequences](witnesses.md) that stall in 0.4.0 and did not in 0.3.0. Neither lost a write.
 
-## Not covered by these runs
+### Not covered by these runs
 
 Power loss with unsynced writes, wrong clocks, S3, MCP, the bindings, upgraded data, `--new-lineage`, `--accept-loss`, a restore of a guard's files, and the 409 of a write without a token: the recorder passes `overwrite`.
-
-[`regression-scripts-0.4.0.patch`](regression-scripts-0.4.0.patch) adapts the recorder and the regression scripts of 0.3.0 to the upgrade steps of 0.4.0.
 
 ## After the changes to the data path
 

@@ -111,14 +111,14 @@ class Device(Replica):
         if is_leaf:
             self.is_leaf, self.prefixes = True, LEAF_PREFIXES
             arguments += ["--scopes", SHARED_SCOPE, "--prefixes", ",".join(LEAF_PREFIXES)]
-        for _ in range(8):
-            exit_code, output = self.runner.run_command(arguments, self.environment)
-            if exit_code == 0:
-                self.id = output["device"]
-                self.start_store()
-                break
+        # An attempt that fails may have enrolled the device, and a restore would await that.
+        deadline = get_time() + STALL_TIMEOUT_S
+        while (result := self.runner.run_command(arguments, self.environment))[0] != 0 and get_time() < deadline:
             time.sleep(1)
-        self.runner.record_event("join", replica=self.name, is_leaf=is_leaf, output=output)
+        self.runner.record_event("join", replica=self.name, is_leaf=is_leaf, output=result[1])
+        if result[0] == 0:
+            self.id = result[1]["device"]
+            self.start_store()
 
     def start_store(self, is_isolated: bool = False) -> None:
         self.is_isolated, self.start_count = is_isolated, self.start_count + 1

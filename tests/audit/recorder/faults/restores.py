@@ -11,7 +11,6 @@ from ...scenario import CLOUD
 from ..cluster import Cluster, Node
 from ..options import PROFILES, STALL_TIMEOUT_S
 from ..runner import wait_until
-from ..transport import NO_RESPONSE
 from ..webhook_target import write_new_secret
 
 # The archive is assumed to have what the cloud committed this long before its location became unreachable.
@@ -32,7 +31,7 @@ def lose_disks(cluster: Cluster, nodes: list[Node], window_start: float) -> None
 
 def start_empty_nodes(cluster: Cluster, nodes: list[Node]) -> None:
     cluster.start_nodes(nodes)
-    wait_until(lambda: all(cluster.call_admin_api(node, "GET", "node", {})[0] != NO_RESPONSE for node in nodes))
+    wait_until(lambda: sum(node["up"] for node in cluster.get_status().get("nodes", [])) == len(cluster.nodes))
     time.sleep(4)
 
 

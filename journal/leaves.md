@@ -77,6 +77,10 @@ without leaves was not measured.
 | 791 | A leaf counted as the holder of a write that the gap and its author's damage had lost | Checker |
 | 1935 | A repaired leaf unsubscribed from its write before the gap | Simulator |
 | 2610002110 with `--all-features` | After an override a leaf reloaded before a full replica had reported, and lacked that one's write. Waiting would make the override useless | Checker |
+| 2520001763 with `--add-kinds leaves,family,scopes,erasure` | A damaged leaf took its log for lost without a gap, so no hold awaited it. The first version of staged reports marked only awaited leaves as staged | Product |
+| 2700001434, with `--all-features` and these kinds | The first version omitted a write that a leaf's repair had downloaded from the lost log. The leaf's next write passed it, and it was lost | Product |
+| 2700001537, likewise | After an override a leaf uploaded a relayed write ahead of the one that it superseded, which then stayed as a conflict. Such a write is now left to its author, and a late report's write is retired if the log has its successor | Product |
+| 2700001065 and 12 more, likewise | While the old cluster ran, the simulator recorded no write as lost | Simulator |
 | 243 | The gap lost the commit of a webhook that was sent | Simulator |
 | 116; 62 and 323 without `leaves` and `device-damage` | An active store reported before another store's upload brought back its enrollment. The hold then awaited it again, and a session reports once. A report now makes its device known | Product |
 | 1008 | The gap lost a commit after its webhook and before any device had the decision, so the gate committed the held action again. `docs/backup.md` allows that. The gate could withhold the webhook of every action that a device sent before the restore, but the service's retry looks like a new request | Checker |
@@ -91,6 +95,9 @@ the version of a repair's copy by its original's in the full replicas' final sta
   a missing horizon gives wrong answers. Other devices' reported writes and lost reports held values, and are now excluded.
 - A leaf whose index is damaged lists no superseded versions, and an intact one none of an actor that its table has dropped. A
   value that it overwrote twice then returns as a conflict.
+- After a gap and an override, a leaf's overwrite may reach the log before the value that it replaced. If that value's author never had its
+  position, it arrives as an ordinary upload, and stays as a conflict.
+- Seed 2700001185 of that mix: the checker takes no override as a waiver of a read that misses a lost write of the cloud service.
 - A leaf's report is not resumable: each session sends it from the start, and the authority stores only what is new.
 - Seed 2520001564 (`--add-kinds leaves,family,scopes,erasure`, at 1a6e2cde): after a repair without a loss, a leaf marked four commits of
   groups `unverifiable` without cause. The guess that they had no reads was wrong, and a test with two groups and two repairs passes.

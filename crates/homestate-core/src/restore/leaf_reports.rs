@@ -95,10 +95,6 @@ impl LeafReportBuilder {
         }
     }
 
-    pub fn get_last_versions(&self) -> &VersionVector {
-        &self.last_versions
-    }
-
     fn finish_batch(&mut self) {
         let builder = std::mem::take(&mut self.builder);
         self.parts.extend((!builder.is_empty()).then(|| LeafReportPart::Writes(builder.finish_for_transfer())));
@@ -109,6 +105,17 @@ impl LeafReportBuilder {
         self.parts.push(LeafReportPart::End(superseded));
         self.parts
     }
+}
+
+/// Reports whether `view` or `added` has the previous write of the actor of `header`, and each write that it supersedes.
+pub fn has_predecessors(view: &mut dyn ItemView, added: &VersionVector, header: &WriteHeader<'_>) -> Result<bool> {
+    let previous = Version { sequence: header.version.sequence.saturating_sub(1), ..header.version };
+    for &version in header.supersedes.iter().chain([&previous]) {
+        if !added.contains(version) && view.get_highest_sequence(version.actor)? < version.sequence {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 /// The leaves that have sent their whole report. No hold need await them: a damaged leaf may be unable to tell whether the

@@ -31,7 +31,8 @@ pub use self::{
     incomplete::{list_incomplete_reports, record_incomplete_report},
     last_change::LastChange,
     leaf_reports::{
-        LeafReportBuilder, LeafReportPart, StagedLeaves, StagedWritesRequest, SupersededWrites, list_leaf_blockers,
+        LeafReportBuilder, LeafReportPart, StagedLeaves, StagedWritesRequest, SupersededWrites, has_predecessors,
+        list_leaf_blockers,
     },
     repaired::FormerKnowledge,
     reuploads::Reuploads,

@@ -115,9 +115,14 @@ impl Household {
             let get_sequence = || device.store.read(|view| Ok(view.get_highest_sequence(version.actor)?));
             !device.store.is_leaf() && get_sequence().is_ok_and(|sequence| sequence >= version.sequence)
         };
-        let logs = cloud.lost_logs.get_mut(&(cloud.cluster.generation - 1)).context("no restore")?;
-        let kept = logs.kept.get_log(self.id);
-        for record in logs.replaced.households[&self.id].appends.iter().flat_map(|append| &append.records) {
+        let generation = cloud.cluster.generation - 1;
+        // `LostLogs::replaced` is set only when its cluster stops.
+        let running = cloud.iter_clusters().find(|cluster| cluster.generation == generation);
+        let running = running.map(|cluster| cluster.reference.households[&self.id].appends.clone());
+        let logs = cloud.lost_logs.get_mut(&generation).context("no restore")?;
+        let (kept, appends) =
+            (logs.kept.get_log(self.id), running.as_ref().unwrap_or(&logs.replaced.households[&self.id].appends));
+        for record in appends.iter().flat_map(|append| &append.records) {
             record.visit_writes(|_, entry, value| {
                 let (key, version, operation) = (entry.header.key, entry.header.version, entry.header.operation);
                 if !system::is_system_key(key)

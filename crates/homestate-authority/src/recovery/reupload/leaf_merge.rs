@@ -12,7 +12,7 @@ use homestate_core::{
     item::LiveVersion,
     knowledge::VersionVector,
     membership,
-    restore::{SkippedWrites, StagedWritesRequest, get_copy_version, list_leaf_blockers},
+    restore::{SkippedWrites, StagedWritesRequest, get_copy_version, has_predecessors, list_leaf_blockers},
     sync::get_seen,
     system::{self, is_system_key},
     view::ItemView,
@@ -83,11 +83,12 @@ impl LeafMerge {
         let mut selected = BatchBuilder::default();
         batch.visit_writes(|entry, value| {
             let (header @ WriteHeader { version, .. }, is_own) = (&entry.header, entry.header.device == leaf);
-            // Another device's write is left to that device if the log lacks its predecessor.
-            if is_own != (pass == Pass::OwnWrites)
-                || (!is_own && version.sequence > seen.get_sequence(version.actor) + 1)
-                || self.limit.as_ref().is_some_and(|limit| !limit.contains(*version))
+            if is_own != (pass == Pass::OwnWrites) || self.limit.as_ref().is_some_and(|limit| !limit.contains(*version))
             {
+                return Ok(());
+            }
+            // Another device's write is left to that device if the log lacks a predecessor.
+            if !is_own && !seen.contains(*version) && !has_predecessors(overlay, &seen, header)? {
                 return Ok(());
             }
             self.predecessors.extend(header.supersedes.iter().copied());

@@ -20,17 +20,18 @@ use std::collections::BTreeSet;
 use homestate_core::{
     ActorId, DeviceId, Position, Result, Version,
     batch::{Batch, BatchBuilder, Operation, WriteHeader},
-    contract::ReuploadWatches,
+    contract::{self, Policy, ReuploadWatches},
     encoding::decode_positions,
     erasure::{ErasedWrites, Erasures},
     item::{Item, LiveVersion},
+    membership,
     restore::{FormerKnowledge, RestoreState, Reuploads, SkippedWrites},
     system::{self, PURGE_HORIZON_KEY, is_system_key},
     view::ItemView,
     wire::ReuploadActor,
 };
 use roaring::RoaringTreemap;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
     REPAIR_HORIZON_KEY, Reupload, later_rules::ReturnedPuts, obsolete_siblings::ObsoleteSiblingScan, recheck::Recheck,
@@ -72,6 +73,12 @@ pub struct ReportMerge {
     end_position: Position,
     /// The sequences of the puts that were live in the lost log, and of their descendants.
     descendant_sequences: FxHashMap<ActorId, RoaringTreemap>,
+    /// The device's live writes that an earlier write of this log supersedes. After an override, a leaf uploads a write
+    /// whose predecessor only a late report brings.
+    overwritten_versions: FxHashSet<Version>,
+    /// The value that a forbidden write has replaced must stay beside it.
+    policy: Policy,
+    removed_devices: Vec<DeviceId>,
     pub(super) watches: ReuploadWatches,
     /// They follow the scan, the last one first.
     rechecks: Vec<Recheck>,
@@ -144,6 +151,9 @@ impl ReportMerge {
             scanned_position: 0,
             end_position,
             descendant_sequences: FxHashMap::default(),
+            overwritten_versions: FxHashSet::default(),
+            policy: contract::get_policy(overlay)?,
+            removed_devices: membership::list_removed_devices(overlay)?,
             watches,
             rechecks: rechecks.into_iter().flatten().collect(),
             returned_puts: ReturnedPuts::default(),
@@ -193,8 +203,12 @@ impl ReportMerge {
         let (mut skipped, mut delivered_versions) = (SkippedWrites::load(overlay)?, Vec::new());
         for (position, entry) in entries.filter(|(position, _)| scanned_range.contains(position)) {
             let (header, is_live) = (entry.header, self.live_positions.contains(position));
+            if (self.fork + 1..=self.start_position).contains(&position) {
+                self.record_overwrite(&header);
+            }
             let is_retired = is_live
                 && (self.is_superseded_on_device(header.version)
+                    || (position > self.start_position && self.overwritten_versions.contains(&header.version))
                     || header.find_carried_version().is_some()
                     || self.erased_writes.contains(header.key, header.version, Some(position)));
             if skipped.lacks_copy(overlay, &header)? {
@@ -244,6 +258,21 @@ impl ReportMerge {
         })?;
         self.scanned_position = records.last().map_or(self.end_position, |record| record.positions.get_last());
         Ok(self.scanned_position >= self.end_position)
+    }
+
+    fn record_overwrite(&mut self, header: &WriteHeader<'_>) {
+        if header.operation == Operation::Retire
+            || is_system_key(header.key)
+            || self.removed_devices.contains(&header.device)
+            || self.policy.may_forbid_write(header.key)
+        {
+            return;
+        }
+        for &version in &header.supersedes {
+            if self.is_seen_on_device(version) && !self.is_superseded_on_device(version) {
+                self.overwritten_versions.insert(version);
+            }
+        }
     }
 
     /// Returns the actor's state if the device has seen `version`.

@@ -5,8 +5,10 @@ use std::collections::BTreeSet;
 
 use homestate_core::{
     DeviceId, Position,
+    batch::WriteHeader,
+    knowledge::VersionVector,
     leaf::PrefixSet,
-    restore::{self, LeafReportBuilder, StagedLeaves, StagedWritesRequest, SupersededWrites},
+    restore::{self, StagedLeaves, StagedWritesRequest, SupersededWrites},
 };
 
 use super::{
@@ -16,7 +18,7 @@ use super::{
     replay::visit_independent_writes,
     salvage::{self, Salvage},
 };
-use crate::{Result, StoreTransaction};
+use crate::{Result, StoreTransaction, store::pending};
 
 /// Has the prefixes that the former log was complete for, once a reload has activated others.
 const PREFIXES_DOCUMENT: &str = "repair/log/prefixes";
@@ -29,27 +31,42 @@ pub(in crate::store) fn save_former_prefixes(transaction: &StoreTransaction<'_>,
     }
 }
 
-/// Adds a damaged leaf's intact writes to `report`, and returns what its former log had superseded.
-pub(in crate::store) fn report_salvaged_writes(
+fn read_salvage(transaction: &StoreTransaction<'_>) -> Result<(FormerLog, Salvage)> {
+    let log = transaction.read_document(former_log::DOCUMENT_NAME)?.unwrap_or_default();
+    Ok((log, transaction.read_document(salvage::DOCUMENT_NAME)?.unwrap_or_default()))
+}
+
+/// Calls `visit` with a damaged leaf's intact writes that had a position in any log, and with the pending ones that follow
+/// no lost write. A write may occur twice.
+pub(in crate::store) fn visit_salvaged_writes(
     transaction: &mut StoreTransaction<'_>,
-    report: &mut LeafReportBuilder,
+    mut visit: impl FnMut(&WriteHeader<'_>, &[u8]),
+) -> Result<()> {
+    let ((log, salvage), device) = (read_salvage(transaction)?, transaction.store.get_principal().device);
+    let (downloaded, mut visited) = (read_sequences(transaction, salvage.pending.iter())?, VersionVector::default());
+    let mut visit_own = |header: &WriteHeader<'_>, value: &[u8]| {
+        if header.device == device {
+            visited.insert(header.version);
+            visit(header, value);
+        }
+        Ok(())
+    };
+    visit_positioned_writes(transaction.connection, &log, |_, header, value| visit_own(header, value))?;
+    pending::scan_salvaged(transaction.connection, |row| match downloaded.contains(row.version) {
+        true => visit_own(&row.decode_header()?, &row.value),
+        false => Ok(()),
+    })?;
+    let arrivals: Arrivals = transaction.read_document(arrivals::DOCUMENT_NAME)?.unwrap_or_default();
+    visit_independent_writes(transaction, &salvage, &arrivals, &visited, |header, value| visit(&header, value))
+}
+
+/// Returns what a damaged leaf's former log had superseded.
+pub(in crate::store) fn list_salvaged_superseded(
+    transaction: &StoreTransaction<'_>,
     fork: Position,
     active: &PrefixSet,
 ) -> Result<SupersededWrites> {
-    let device = transaction.store.get_principal().device;
-    let log: FormerLog = transaction.read_document(former_log::DOCUMENT_NAME)?.unwrap_or_default();
-    let salvage: Salvage = transaction.read_document(salvage::DOCUMENT_NAME)?.unwrap_or_default();
-    let arrivals: Arrivals = transaction.read_document(arrivals::DOCUMENT_NAME)?.unwrap_or_default();
-    visit_positioned_writes(transaction.connection, &log, |_, header, value| {
-        if header.device == device {
-            report.add_write(header, value);
-        }
-        Ok(())
-    })?;
-    let reported = report.get_last_versions().clone();
-    visit_independent_writes(transaction, &salvage, &arrivals, &reported, |header, value| {
-        report.add_write(&header, value)
-    })?;
+    let (log, salvage) = read_salvage(transaction)?;
     // Only the whole index shows that a write was not live.
     if !log.has_all_blocks {
         return Ok(SupersededWrites::default());

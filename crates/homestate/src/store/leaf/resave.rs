@@ -12,7 +12,7 @@ use homestate_core::{
     contract::{self, ACTION_PREFIX, ActionId, ActionRecord},
     knowledge::VersionVector,
     log::LogSource,
-    restore::{LeafReportBuilder, LeafReportPart, SupersededWrites},
+    restore::{LeafReportBuilder, LeafReportPart, SupersededWrites, has_predecessors},
     system,
     view::ItemView,
 };
@@ -24,7 +24,7 @@ use crate::{
     store::{
         Rewind,
         index::{self, KeyRange, RowFilter},
-        integrity::staged_writes::report_salvaged_writes,
+        integrity::staged_writes::{list_salvaged_superseded, visit_salvaged_writes},
         pending, records,
         replica::rewrite_index,
         rewind::save_rewind,
@@ -49,16 +49,20 @@ impl FormerWrite {
 /// Returns the report of a leaf, or nothing unless the cloud has lost its cursor.
 pub fn build_report(transaction: &mut StoreTransaction<'_>, max_batch_raw_bytes: usize) -> Result<Vec<LeafReportPart>> {
     let Some(state @ LeafState { fork: Some(fork), .. }) = LeafState::load(transaction)? else { return Ok(Vec::new()) };
+    let FormerWrites { mut writes, seen, live_versions, .. } = FormerWrites::read(transaction, &state, fork)?;
+    let superseded = if transaction.state.is_repairing {
+        // The repair may have downloaded a part of the lost log.
+        visit_salvaged_writes(transaction, |header, value| writes.push(FormerWrite::new(header, value)))?;
+        writes.sort_by_key(|write| write.header.version);
+        list_salvaged_superseded(transaction, fork, &state.active)?
+    } else {
+        SupersededWrites::new(fork, state.active, &seen, live_versions)
+    };
     let mut report = LeafReportBuilder::new(fork, max_batch_raw_bytes);
-    if transaction.state.is_repairing {
-        let superseded = report_salvaged_writes(transaction, &mut report, fork, &state.active)?;
-        return Ok(report.finish(superseded));
-    }
-    let FormerWrites { writes, seen, live_versions, .. } = FormerWrites::read(transaction, &state, fork)?;
     for FormerWrite { key, header, value } in writes {
         report.add_write(&WriteHeader { key: &key, ..header }, &value);
     }
-    Ok(report.finish(SupersededWrites::new(fork, state.active, &seen, live_versions)))
+    Ok(report.finish(superseded))
 }
 
 pub struct FormerWrites {
@@ -157,7 +161,7 @@ impl FormerWrites {
     }
 }
 
-/// Makes those of `writes` pending that the store lacks. Another device's write is left to that device if the store lacks its
+/// Makes those of `writes` pending that the store lacks. Another device's write is left to that device if the store lacks a
 /// predecessor.
 fn save_missing_writes(transaction: &mut StoreTransaction<'_>, writes: Vec<FormerWrite>, fork: Position) -> Result<()> {
     let (device, mut last_id) = (transaction.store.get_principal().device, None);
@@ -165,7 +169,9 @@ fn save_missing_writes(transaction: &mut StoreTransaction<'_>, writes: Vec<Forme
         let header = WriteHeader { key: &key, read_position: header.read_position.min(fork), ..header };
         let Version { actor, sequence } = header.version;
         let next_sequence = transaction.get_highest_sequence(actor)? + 1;
-        if sequence < next_sequence || (sequence > next_sequence && header.device != device) {
+        if sequence < next_sequence
+            || (header.device != device && !has_predecessors(transaction, &VersionVector::default(), &header)?)
+        {
             continue;
         }
         for sequence in next_sequence..sequence {

@@ -234,3 +234,66 @@ fn value_that_another_leaf_did_not_show_and_has_not_overwritten_returns() {
         (vec!["leaf".into()], [2; 2])
     );
 }
+
+#[test]
+fn late_report_does_not_return_a_value_that_a_leaf_has_overwritten() {
+    let mut world = create_world_with_two_leaves();
+    let backup = world.log.clone();
+    put(&world, PHONE, "rule/seat", "window");
+    [PHONE, WATCH].into_iter().for_each(|index| world.sync(index));
+    put(&world, WATCH, "rule/seat", "aisle");
+    restore_backup(&mut world, backup);
+    world.send_as_operator(OVERRIDE).unwrap();
+    [WATCH, PHONE, LAPTOP, WATCH].into_iter().for_each(|index| world.sync(index));
+    assert_everywhere(&world, "rule/seat", &["aisle"]);
+}
+
+#[test]
+fn damaged_leaf_reports_its_write_that_its_repair_has_downloaded_from_the_lost_log() {
+    let chain = [(WATCH, "rule/a"), (WATCH, "rule/b")];
+    let mut world = create_world_with_two_leaves();
+    let backup = world.log.clone();
+    let watch = world.get_store(WATCH);
+    watch.put("rule/a", build_value("rule/a")).unwrap();
+    // The watch gets no confirmation of its first write, and does not send its second.
+    world.open_link(WATCH);
+    world.step_device(WATCH, Vec::new());
+    world.take_cloud_messages(WATCH);
+    world.disconnect(WATCH);
+    assert!(!world.log.get_item("rule/a").unwrap().is_absent());
+    world.get_store(WATCH).put("rule/b", build_value("rule/b")).unwrap();
+    world.damage_device(WATCH, |_| {});
+    // The session ends after the download, and before the confirmation that would end the repair.
+    world.open_link(WATCH);
+    world.step_device(WATCH, Vec::new());
+    let mut messages = world.take_cloud_messages(WATCH);
+    messages.retain(|message| !matches!(message, Message::BacklogConfirmed { .. }));
+    world.step_device(WATCH, messages);
+    world.disconnect(WATCH);
+    assert!(world.get_store(WATCH).is_repairing());
+    restore_backup(&mut world, backup);
+    assert_causal_recovery(&mut world, DEVICES, &chain);
+}
+
+#[test]
+fn relayed_write_waits_for_its_author_if_the_log_lacks_the_value_that_it_replaces() {
+    let mut world = create_world_with_two_leaves();
+    let backup = world.log.clone();
+    // The phone gets no confirmation of its first write, and so is not rewound.
+    put(&world, PHONE, "rule/seat", "window");
+    world.open_link(PHONE);
+    world.step_device(PHONE, Vec::new());
+    world.take_cloud_messages(PHONE);
+    world.disconnect(PHONE);
+    world.sync(WATCH);
+    world.restart_device(PHONE);
+    put(&world, PHONE, "rule/seat", "aisle");
+    run_peer_session(&world, WATCH, PHONE);
+    assert_eq!(read_values(&world, WATCH, "rule/seat"), ["aisle"]);
+    restore_backup(&mut world, backup);
+    world.send_as_operator(OVERRIDE).unwrap();
+    world.sync(WATCH);
+    assert!(world.log.get_item("rule/seat").unwrap().is_absent());
+    [PHONE, LAPTOP, WATCH].into_iter().for_each(|index| world.sync(index));
+    assert_everywhere(&world, "rule/seat", &["aisle"]);
+}

@@ -437,6 +437,7 @@ def test_shard_restore_does_not_revert_a_setting_of_the_admin_api(tmp_path: Path
         wait_until(send_setting)
         if has_survivor_missed_it:
             stalled.run_command("cluster", "backup", "--location", location)
+            assert json.loads((stalled.directory / "sign-in.json").read_text())["auth"]["issuer"] == issuer
         else:
             wait_until(lambda: home.list_statuses(home.gisela) == {401})
             wait_until(lambda: stalled.run_command("cluster", "status")["healthy"])

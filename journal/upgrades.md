@@ -4,7 +4,8 @@
 
 | Test | Covers |
 |---|---|
-| `backup/upgrade-whole-household.py` | Each release, and all three in turn: unsent writes, held actions, shares, guards and a pending webhook. Once more with the new nodes and devices killed at each sync and rename. Then a restore from the old backup and the continued archive |
+| `backup/upgrade-whole-household.py` | Each release, and all three in turn: unsent writes, held actions, shares, guards and a pending webhook. Then a restore from the old backup and the continued archive |
+| `backup/upgrade-interrupted.py` | The same from each release, with the new nodes and devices killed at each sync and rename |
 | `backup/upgrade.py`, `archive-upgrade.py`, `ledger-upgrade.py` | Mixed releases, the locations of lost clusters, and budget periods |
 | `test_code_blocks_of_the_previous_release` | The shell and Python blocks of 0.3.0's docs and its example assistant run unchanged, and its Rust blocks compile |
 

@@ -49,6 +49,7 @@ def probe_tokens(client: Client) -> None:
             member = f"guest{guest_count}"
             token = sign_token(household.id, member)
             status, _ = client.replica.call_api("get", {"key": "rule/"}, headers={"Authorization": f"Bearer {token}"})
-            if status == 200 and owner.call_api("member/remove", {"member": member})[0] == 200:
+            headers = {"Authorization": f"Bearer {owner.approval_token}"}
+            if status == 200 and owner.call_api("member/remove", {"member": member}, headers=headers)[0] == 200:
                 removed_tokens.append(token)
                 client.record_event("member_removal", client.begin_event(member=member))

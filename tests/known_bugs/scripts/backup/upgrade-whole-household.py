@@ -1,6 +1,6 @@
 """A household with every kind of unfinished work is killed and upgraded, from each release and through all of them.
 
-Each path runs twice. The second time, the new nodes and devices are first killed at each disk sync in turn.
+With UPGRADE_KILLS set, the new nodes and devices are first killed at each disk sync in turn.
 Finally the cluster is restored from the earlier release's backup, and from the archive that both have written.
 
 Needs strace, OLD_HOMESTATE, FD4C218_HOMESTATE and HOMESTATE_0_3_0.
@@ -273,8 +273,8 @@ class Household:
 
 def run_scenario(root: Path) -> None:
     target = WebhookTarget()
-    for path, is_interrupted in itertools.product(UPGRADE_PATHS, (False, True)):
-        releases, directory = path.split(","), root / f"{path}-{is_interrupted}"
+    for path in UPGRADE_PATHS:
+        releases, directory = path.split(","), root / path
         directory.mkdir()
         target.request_ids.clear()
         household = Household(directory, os.environ[RELEASE_VARIABLES[releases[0]]], target)
@@ -282,7 +282,7 @@ def run_scenario(root: Path) -> None:
             if release != releases[0]:
                 household.upgrade_programs(os.environ[RELEASE_VARIABLES[release]])
             household.add_unfinished_work(release)
-        household.upgrade_programs(BINARY, is_interrupted=is_interrupted)
+        household.upgrade_programs(BINARY, is_interrupted="UPGRADE_KILLS" in os.environ)
         household.check_views()
         household.check_results(releases, target)
         household.check_tokens()

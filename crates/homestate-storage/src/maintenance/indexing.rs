@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use homestate_core::encoding::encode_positions;
+use homestate_core::{contract::ACTION_PREFIX, encoding::encode_positions};
 
 use super::{Job, tombstones::find_purgeable_tombstones};
 use crate::{
@@ -50,8 +50,12 @@ impl ChangedKeys {
         self.system_key_count += usize::from(TableKind::for_key(key) == TableKind::SystemKeys);
     }
 
-    fn iter_system_versions(&mut self) -> impl Iterator<Item = &mut StoredVersion> {
-        self.entries[..self.system_key_count].iter_mut().flat_map(|(_, versions)| versions)
+    /// Returns the system versions whose payloads the index repeats. Those of actions are most of a busy household's bytes,
+    /// and the gate reads one only for a retry.
+    fn iter_inline_versions(&mut self) -> impl Iterator<Item = &mut StoredVersion> {
+        let entries = self.entries[..self.system_key_count].iter_mut();
+        let entries = entries.filter(|(range, _)| !self.key_bytes[range.clone()].starts_with(ACTION_PREFIX.as_bytes()));
+        entries.flat_map(|(_, versions)| versions)
     }
 }
 
@@ -72,7 +76,7 @@ pub fn index_system_keys(
         let record = cache.tail.get(cache.find_tail_index(stored.position - 1));
         record.is_some_and(|record| record.positions.get_first() <= stored.position && !record.has_summary())
     };
-    let versions: Vec<_> = changed.iter_system_versions().filter(is_in_small_record).collect();
+    let versions: Vec<_> = changed.iter_inline_versions().filter(is_in_small_record).collect();
     cache.load_payloads(versions.into_iter())?;
     let filters = encode_record_filters(cache, retained_count)?;
     let (output, run) = write_run(cache, changed, &filters, retained_count, options, Compression::Disabled)?;
@@ -114,7 +118,7 @@ pub fn index_tail(cache: &mut LogCache, log: &LogState, options: &StorageOptions
         update_counts(&mut manifest, key, &new_versions, 1);
         changed.push(key, new_versions);
     })?;
-    cache.load_payloads(changed.iter_system_versions())?;
+    cache.load_payloads(changed.iter_inline_versions())?;
     let change_count = changed.entries.len() as u64;
     let retained_count = if job == Job::Erase { 0 } else { count_retained_runs(&manifest.runs, change_count) };
     manifest.runs.truncate(retained_count);

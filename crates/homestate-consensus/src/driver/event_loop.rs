@@ -197,6 +197,7 @@ impl EventLoop {
                 }
             }
             if is_tick {
+                self.applier.start_steps();
                 self.executor.set_batch_delay(self.cycle.update_length(now) / COLLECTOR_DELAY_DIVISOR);
                 self.node.tick(&*self.state_machine);
                 self.transport.close_idle_connections(time.monotonic_ms);
@@ -315,7 +316,10 @@ impl EventLoop {
                 Output::ClockChanged(clock) => self.shared.set_cluster_clock(clock),
             }
         }
-        self.applier.start_steps();
+        match self.cycle.is_busy() {
+            true => self.applier.start_due_steps(),
+            false => self.applier.start_steps(),
+        }
         let failed_shards = self.applier.take_failed_shards();
         if !failed_shards.is_empty() {
             failed_shards.into_iter().for_each(|shard| self.node.report_apply_failure(shard));

@@ -7,13 +7,14 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::{Author, JsonText, KindPolicy, Submission};
 use crate::{
-    Knowledge, Result, Version,
+    ActorId, Knowledge, Result, Version,
     delegation::Delegation,
     encoding::append_document,
-    token::{Read, Selector},
+    token::{Coverage, Read, Selector},
 };
 
 /// The reads that exceed it are only counted, because every device downloads the record.
@@ -115,8 +116,9 @@ impl Trail {
         }
         append_document(&mut bytes, &(payload.filter(|text| text.as_str().len() <= MAX_PART_BYTES), read_count))?;
         let max_bytes = bytes.len() + MAX_READS_BYTES;
-        while let Some(read) = reads.next()
-            && append_within(&mut bytes, &read, max_bytes)?
+        let mut previous = PreviousRead::default();
+        while let Some((read, knowledge)) = reads.next()
+            && append_within(&mut bytes, &(previous.encode_read(read), knowledge), max_bytes)?
         {}
         Ok(Self(Box::new(bytes.into())))
     }
@@ -130,13 +132,76 @@ impl Trail {
     pub(crate) fn decode_content(&self) -> Option<TrailContent> {
         let ((_, policy, payload, read_count), mut rest) =
             postcard::take_from_bytes::<(TrailHeader<'_>, _, _, _)>(&self.0).ok()?;
-        let mut reads = Vec::new();
+        let (mut reads, mut actor) = (Vec::<(Read, _)>::new(), ActorId::default());
         while !rest.is_empty() {
-            let read;
-            (read, rest) = postcard::take_from_bytes(rest).ok()?;
-            reads.push(read);
+            let (stored, knowledge): (StoredRead<'_>, _);
+            ((stored, knowledge), rest) = postcard::take_from_bytes(rest).ok()?;
+            let name = reads.last().map_or("", |(read, _)| read.get_name());
+            reads.push((stored.decode(name, &mut actor)?, knowledge));
         }
         Some(TrailContent { policy, payload, read_count, reads })
+    }
+}
+
+/// A [`Read`] without what it repeats of its predecessor, which is a third of a typical one.
+#[derive(Serialize, Deserialize)]
+struct StoredRead<'a> {
+    /// The leading bytes of the predecessor's name that `suffix` follows. Its type bounds the size of a decoded trail.
+    shared_length: u8,
+    suffix: &'a [u8],
+    flags: u8,
+    /// Each with its actor, unless that is the previous version's.
+    versions: SmallVec<[(Option<ActorId>, u64); 1]>,
+}
+
+impl StoredRead<'_> {
+    const PREFIX: u8 = 1;
+    const ABSENT: u8 = 2;
+    const FLAGGED: u8 = 4;
+    const COVERAGE_SHIFT: u8 = 3;
+
+    fn decode(self, previous_name: &str, actor: &mut ActorId) -> Option<Read> {
+        let name = [previous_name.as_bytes().get(..self.shared_length.into())?, self.suffix].concat();
+        let (name, has_flag) = (String::from_utf8(name).ok()?, |flag| self.flags & flag != 0);
+        let versions = self.versions.iter().map(|&(new_actor, sequence)| {
+            *actor = new_actor.unwrap_or(*actor);
+            Version { actor: *actor, sequence }
+        });
+        let selector = match has_flag(Self::PREFIX) {
+            true => Selector::Prefix(name),
+            false => Selector::Key { key: name, versions: versions.collect(), is_absent: has_flag(Self::ABSENT) },
+        };
+        let coverage = *Coverage::ALL.get(usize::from(self.flags >> Self::COVERAGE_SHIFT))?;
+        Some(Read { selector, is_flagged: has_flag(Self::FLAGGED), coverage })
+    }
+}
+
+#[derive(Default)]
+struct PreviousRead<'a> {
+    name: &'a [u8],
+    actor: ActorId,
+}
+
+impl<'a> PreviousRead<'a> {
+    fn encode_read(&mut self, read: &'a Read) -> StoredRead<'a> {
+        let (name, previous_name) = (read.get_name().as_bytes(), self.name);
+        let pairs = name.iter().zip(previous_name).take(u8::MAX.into());
+        let shared_length = pairs.take_while(|(left, right)| left == right).count();
+        self.name = name;
+        let (kind_flag, versions) = match &read.selector {
+            Selector::Key { versions, is_absent, .. } => (u8::from(*is_absent) * StoredRead::ABSENT, &versions[..]),
+            Selector::Prefix(_) => (StoredRead::PREFIX, &[][..]),
+        };
+        let versions = versions.iter().map(|&Version { actor, sequence }| {
+            ((std::mem::replace(&mut self.actor, actor) != actor).then_some(actor), sequence)
+        });
+        let coverage_flags = (read.coverage as u8) << StoredRead::COVERAGE_SHIFT;
+        StoredRead {
+            shared_length: shared_length as u8,
+            suffix: &name[shared_length..],
+            flags: kind_flag | (u8::from(read.is_flagged) * StoredRead::FLAGGED) | coverage_flags,
+            versions: versions.collect(),
+        }
     }
 }
 
@@ -147,4 +212,32 @@ fn append_within(bytes: &mut Vec<u8>, value: &impl Serialize, max_bytes: usize) 
     let has_room = bytes.len() <= max_bytes;
     bytes.truncate(if has_room { usize::MAX } else { previous_length });
     Ok(has_room)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reads_decode_unchanged_whatever_they_share() {
+        let build_read = |key: &str, actors: &[u64]| {
+            let versions = actors.iter().map(|&actor| Version { actor: ActorId(actor), sequence: actor + 1 }).collect();
+            let selector = Selector::Key { key: key.to_owned(), versions, is_absent: actors.is_empty() };
+            (Read { selector, is_flagged: actors.len() > 1, coverage: Coverage::AllItems }, None)
+        };
+        let prefix = Read { coverage: Coverage::NoItems, ..Read::for_prefix("note/", true) };
+        // The first two keys share half of a character, and the last two more than `shared_length` can count.
+        let reads = vec![
+            build_read("note/é", &[0]),
+            build_read("note/è", &[7, 9]),
+            (prefix, Some(Knowledge::default())),
+            build_read("note/", &[]),
+            build_read(&"k".repeat(300), &[9]),
+            build_read(&"k".repeat(301), &[9]),
+        ];
+        let header = TrailHeader { submitted_at_ms: 1, decided_at_ms: None, member: "gisela", spend: None };
+        let borrowed = reads.iter().map(|(read, knowledge)| (read, knowledge.as_ref()));
+        let trail = Trail::encode(header, None, None, reads.len(), borrowed).unwrap();
+        assert_eq!(trail.decode_content().unwrap().reads, reads);
+    }
 }

@@ -15,7 +15,10 @@ const VERSION_2_PREFIX: &str = "r2";
 /// A listing formats a token for each item, and this size needs no reallocation.
 const TYPICAL_DOCUMENT_BYTES: usize = 128;
 /// In the order of their codes. Version 1 stored only the conflict flag, which is the code's lowest bit.
-const COVERAGES: [Coverage; 3] = [Coverage::AllItems, Coverage::Conflicts, Coverage::NoItems];
+impl Coverage {
+    /// By discriminant.
+    pub(crate) const ALL: [Self; 3] = [Self::AllItems, Self::Conflicts, Self::NoItems];
+}
 
 impl Serialize for Read {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
@@ -26,7 +29,8 @@ impl Serialize for Read {
 impl<'de> Deserialize<'de> for Read {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let (selector, flags): (_, u8) = Deserialize::deserialize(deserializer)?;
-        let coverage = COVERAGES.get(usize::from(flags >> 1)).ok_or_else(|| de::Error::custom("unknown coverage"))?;
+        let coverage =
+            Coverage::ALL.get(usize::from(flags >> 1)).ok_or_else(|| de::Error::custom("unknown coverage"))?;
         Ok(Self { selector, is_flagged: flags & 1 == 1, coverage: *coverage })
     }
 }

@@ -16,6 +16,7 @@ use tokio::runtime::{self, Runtime};
 
 use crate::{
     alarm::Alarm,
+    allocator::ThreadCache,
     schedule::{Action, Membership, Queue, STALL_TIMEOUT, Schedule},
 };
 
@@ -137,6 +138,7 @@ impl Shared {
 
     fn run_thread(self: &Arc<Self>) {
         EXECUTOR.with(|executor| _ = executor.set(self.clone()));
+        let _cache = ThreadCache::enable();
         let mut state = self.state.lock();
         loop {
             state.is_thread_starting = false;

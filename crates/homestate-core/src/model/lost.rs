@@ -185,7 +185,8 @@ pub fn get_lost_commit(view: &mut dyn ItemView, id: &ActionId) -> Result<Option<
 
 /// Reports whether the guard of `device` had `expected` at a restore of its store.
 pub fn has_lost_fingerprint(view: &mut dyn ItemView, device: DeviceId, expected: Fingerprint) -> Result<bool> {
-    Ok(system::read_first_value(view, &build_key(device, expected.request_hash))? == Some(expected))
+    Ok(view.may_have_items(LOST_PREFIX)?
+        && system::read_first_value(view, &build_key(device, expected.request_hash))? == Some(expected))
 }
 
 /// Returns the actions of `device` that the log records as held or committed.

@@ -30,7 +30,7 @@ pub(crate) fn record_own_actor(transaction: &StoreTransaction<'_>, actor: ActorI
 }
 
 fn record_actor(transaction: &StoreTransaction<'_>, prefix: &str, actor: ActorId) -> Result<()> {
-    if has_watches(transaction)? && !has_actor(transaction, prefix, actor)? {
+    if !has_actor(transaction, prefix, actor)? && has_watches(transaction)? {
         transaction.write_document(&build_document_name(prefix, actor.0), &())?;
     }
     Ok(())

@@ -4,6 +4,7 @@
 //! in a damaged file.
 
 use rusqlite::{Connection, OptionalExtension, Row};
+use rustc_hash::FxHashMap;
 use serde::{Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -12,6 +13,39 @@ use crate::Result;
 
 pub(super) const PRINCIPAL: &str = "principal";
 pub(super) const HOUSEHOLD: &str = "household";
+/// A repair deletes its documents through the connection.
+const UNCACHED_PREFIX: &str = "repair/";
+const MAX_CACHED_COUNT: usize = 48;
+/// Of a name and its document together.
+const MAX_CACHED_BYTES: usize = 128;
+
+/// The small or absent documents that were read recently. Each step of a session reads about ten.
+#[derive(Debug, Default)]
+pub(super) struct DocumentCache(FxHashMap<Box<str>, Option<Vec<u8>>>);
+
+impl DocumentCache {
+    fn is_small(name: &str, bytes: Option<&[u8]>) -> bool {
+        name.len() + bytes.map_or(0, <[u8]>::len) <= MAX_CACHED_BYTES
+    }
+
+    fn insert_document(&mut self, name: &str, bytes: Option<Vec<u8>>) {
+        if Self::is_small(name, bytes.as_deref()) && !name.starts_with(UNCACHED_PREFIX) {
+            if self.0.len() == MAX_CACHED_COUNT {
+                self.0.clear();
+            }
+            self.0.insert(name.into(), bytes);
+        }
+    }
+
+    /// Replaces a cached document. A write does not add one.
+    fn update_document(&mut self, name: &str, bytes: Option<&[u8]>) {
+        if !Self::is_small(name, bytes) {
+            self.0.remove(name);
+        } else if let Some(cached) = self.0.get_mut(name) {
+            *cached = bytes.map(<[u8]>::to_vec);
+        }
+    }
+}
 
 pub(super) fn compute_checksum(name: &str, bytes: &[u8]) -> i64 {
     xxh3_64_with_seed(bytes, xxh3_64(name.as_bytes())) as i64
@@ -51,19 +85,30 @@ fn decode_row<T: DeserializeOwned>(row: &Row<'_>) -> Result<(String, T)> {
 impl StoreTransaction<'_> {
     /// Reads a named local document, which is never replicated.
     pub fn read_document<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
-        read_document(self.connection, name)
+        let mut cache = self.item_cache.documents.borrow_mut();
+        if let Some(cached) = cache.0.get(name) {
+            debug_assert_eq!(*cached, read_bytes(self.connection, name)?, "the cache of document {name:?}");
+            return Ok(cached.as_deref().map(postcard::from_bytes).transpose()?);
+        }
+        let bytes = read_bytes(self.connection, name)?;
+        let document = bytes.as_deref().map(postcard::from_bytes).transpose()?;
+        cache.insert_document(name, bytes);
+        Ok(document)
     }
 
     pub fn write_document<T: Serialize>(&self, name: &str, document: &T) -> Result<()> {
-        write_document(self.connection, name, document)
+        self.write_document_bytes(name, &postcard::to_stdvec(document)?)
     }
 
     pub(crate) fn write_document_bytes(&self, name: &str, bytes: &[u8]) -> Result<()> {
-        write_bytes(self.connection, name, bytes)
+        write_bytes(self.connection, name, bytes)?;
+        self.item_cache.documents.borrow_mut().update_document(name, Some(bytes));
+        Ok(())
     }
 
     pub fn delete_document(&self, name: &str) -> Result<()> {
         self.connection.prepare_cached("DELETE FROM documents WHERE name = ?")?.execute([name])?;
+        self.item_cache.documents.borrow_mut().update_document(name, None);
         Ok(())
     }
 

@@ -30,7 +30,7 @@ const CONTENT_DOCUMENT_PREFIXES: [&str; 5] =
     ["action/watch", "authorship/", "refused-watch/", "lost-submission/", "payload/"];
 
 fn read_horizon_versions(transaction: &mut StoreTransaction<'_>) -> Result<Vec<Version>> {
-    Ok(transaction.get_item_versions(HORIZON_KEY)?.get_version_ids().to_vec())
+    Ok(transaction.get_item(HORIZON_KEY)?.get_version_ids())
 }
 
 pub(super) fn delete_documents(transaction: &StoreTransaction<'_>, prefix: &str) -> Result<()> {

@@ -5,9 +5,13 @@
 //! The cache is small, and grows only while the application reads again what it has evicted, as it does when it plans
 //! many large actions.
 
+use std::cell::RefCell;
+
 use homestate_core::{item::Item, system::is_system_key};
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64;
+
+use super::documents::DocumentCache;
 
 /// The allocator's and the map's share of one item.
 const ITEM_OVERHEAD_BYTES: usize = 96;
@@ -49,6 +53,9 @@ pub(super) struct ItemCache {
     items: FxHashMap<Box<str>, Item>,
     /// Complete listings, with their prefixes.
     listings: Vec<(String, Vec<Item>)>,
+    /// Prefixes of system keys, each with whether an item under it is present.
+    presences: Vec<(&'static str, bool)>,
+    pub documents: RefCell<DocumentCache>,
     byte_count: usize,
     capacity_bytes: usize,
     initial_capacity_bytes: usize,
@@ -76,8 +83,26 @@ impl ItemCache {
         self.items.get(key)
     }
 
+    pub fn find_system_item(&self, key: &str) -> Option<&Item> {
+        self.items.get(key).filter(|_| is_system_key(key))
+    }
+
     pub fn get_listing(&self, prefix: &str) -> Option<&[Item]> {
         self.listings.iter().find(|(listed_prefix, _)| listed_prefix == prefix).map(|(_, items)| &items[..])
+    }
+
+    /// Returns `None` unless it is known whether an item under `prefix` is present.
+    pub fn get_presence(&self, prefix: &str) -> Option<bool> {
+        self.presences.iter().find(|(known, _)| *known == prefix).map(|(_, is_present)| *is_present)
+    }
+
+    pub fn insert_presence(&mut self, prefix: &'static str, is_present: bool) {
+        self.presences.push((prefix, is_present));
+    }
+
+    /// Reports whether this is the writer's cache. That of another connection lasts for one transaction.
+    pub fn has_capacity(&self) -> bool {
+        self.capacity_bytes > 0
     }
 
     /// The item is not cached yet.
@@ -125,6 +150,7 @@ impl ItemCache {
     pub fn invalidate_key(&mut self, key: &str) {
         self.byte_count -= self.items.remove(key).map_or(0, |item| count_bytes(key, &[item]));
         if is_system_key(key) {
+            self.presences.retain(|(prefix, _)| !key.starts_with(prefix));
             for (prefix, items) in self.listings.extract_if(.., |(prefix, _)| key.starts_with(prefix.as_str())) {
                 self.byte_count -= count_bytes(&prefix, &items);
             }

@@ -105,6 +105,7 @@ impl<'a> StoreTransaction<'a> {
     #[doc(hidden)]
     pub fn get_connection(&self) -> &'a Connection {
         self.is_connection_exposed.set(true);
+        self.item_cache.documents.take();
         self.connection
     }
 
@@ -405,6 +406,23 @@ impl ItemView for StoreTransaction<'_> {
         let item = load_items(self, vec![(key.to_owned(), row)])?.swap_remove(0);
         self.item_cache.insert_item(&item);
         Ok(item)
+    }
+
+    fn find_cached_item(&self, key: &str) -> Option<&Item> {
+        self.item_cache.find_system_item(key).filter(|_| !self.state.is_repairing)
+    }
+
+    fn may_have_items(&mut self, prefix: &'static str) -> core::Result<bool> {
+        if !self.item_cache.has_capacity() || self.state.is_repairing {
+            return Ok(true);
+        }
+        if let Some(is_present) = self.item_cache.get_presence(prefix) {
+            debug_assert_eq!(is_present, !self.list_items(prefix, None, 1)?.is_empty(), "the cache of {prefix:?}");
+            return Ok(is_present);
+        }
+        let is_present = !self.list_items(prefix, None, 1)?.is_empty();
+        self.item_cache.insert_presence(prefix, is_present);
+        Ok(is_present)
     }
 
     fn list_items(&mut self, prefix: &str, after_key: Option<&str>, limit: usize) -> core::Result<Vec<Item>> {

@@ -7,6 +7,7 @@
 
 mod comparison;
 mod erasure;
+mod live_replies;
 mod pings;
 mod repair;
 
@@ -110,6 +111,15 @@ pub struct Step {
     pub error: Option<Error>,
 }
 
+/// The messages of one transaction, and what their application has caused.
+struct Input<'a> {
+    incoming: Vec<Message>,
+    following_messages: &'a mut dyn Iterator<Item = Message>,
+    events: Vec<sync::Event>,
+    /// The error of a bad message, which does not fail the transaction.
+    result: Result<()>,
+}
+
 #[derive(Debug)]
 enum Counterpart {
     /// A hedged connection that has not replaced the active one. Only that one carries actions.
@@ -205,6 +215,10 @@ impl Exchange {
 
     pub(crate) fn is_cloud(&self) -> bool {
         !matches!(self.counterpart, Counterpart::Peer(_))
+    }
+
+    pub(crate) fn is_synchronized(&self) -> bool {
+        self.state == ConnectionState::Synchronized
     }
 
     /// Makes a standby exchange carry the store's actions. The previous one must have been dropped.
@@ -382,33 +396,20 @@ impl Exchange {
         following_messages: &mut dyn Iterator<Item = Message>,
         step: &mut Step,
     ) -> Result<()> {
-        let (has_input, mut events, mut result) = (!incoming.is_empty(), Vec::new(), Ok(()));
-        let counterpart = if let Counterpart::Peer(peer) = self.counterpart { peer } else { DeviceId::CLOUD };
-        let now_ms = store.get_clock().get_wall_time_ms();
-        let committed = store.write_without_maintenance(|transaction| {
-            enter_session(transaction, self.repair.rebuild_count)?;
-            if self.state == ConnectionState::New {
-                self.state = ConnectionState::AwaitingWelcome;
-                partial_messages::restore_session(transaction, counterpart, &mut self.session, now_ms)?;
-            }
-            let (position, acknowledged) =
-                (transaction.get_received_position(), transaction.get_acknowledged_versions().clone());
-            let previous_versions = (!self.is_cloud()).then(|| transaction.get_unpositioned_versions().clone());
-            // The messages before a bad one are kept. The store refuses to commit half of one.
-            result = self.receive_messages(transaction, incoming, following_messages, step, &mut events);
-            if let Some(versions) = previous_versions {
-                record_peer_delivery(transaction, (counterpart, self.peer_holder), &versions)?;
-                acknowledge_delivered_commits(transaction, versions)?;
-            }
-            partial_messages::store_progress(transaction, counterpart, &mut self.session, now_ms)?;
-            let has_download = self.is_cloud()
-                && (position != transaction.get_received_position()
-                    || !acknowledged.contains_all(transaction.get_acknowledged_versions()));
-            Ok((transaction.get_received_position(), if has_download { count_download(transaction)? } else { None }))
+        let has_input = !incoming.is_empty();
+        let mut input = Input { incoming, following_messages, events: Vec::new(), result: Ok(()) };
+        let stored = self.store_with_actions(store, &mut input, step).transpose();
+        let has_polled = stored.is_some();
+        let stored = stored.unwrap_or_else(|| {
+            store.write_without_maintenance(|transaction| self.store_input(transaction, &mut input, step))
         });
-        match committed {
+        let Input { events, result, .. } = input;
+        match stored {
             Ok((position, count)) => (step.position, self.download_count) = (position, self.download_count.max(count)),
             Err(error) => return result.and(Err(error)),
+        }
+        if has_polled && events.is_empty() {
+            return result;
         }
         self.download_count.into_iter().for_each(|count| store.raise_download_count(count));
         let is_repair_due = events.iter().any(|event| matches!(event, sync::Event::Synchronized))
@@ -437,6 +438,37 @@ impl Exchange {
             }
             _ => result,
         }
+    }
+
+    /// Returns the end of the received log, and the download count if `input` has raised it.
+    fn store_input(
+        &mut self,
+        transaction: &mut StoreTransaction<'_>,
+        input: &mut Input<'_>,
+        step: &mut Step,
+    ) -> Result<(Position, Option<u64>)> {
+        let counterpart = if let Counterpart::Peer(peer) = self.counterpart { peer } else { DeviceId::CLOUD };
+        let now_ms = transaction.get_store().get_clock().get_wall_time_ms();
+        enter_session(transaction, self.repair.rebuild_count)?;
+        if self.state == ConnectionState::New {
+            self.state = ConnectionState::AwaitingWelcome;
+            partial_messages::restore_session(transaction, counterpart, &mut self.session, now_ms)?;
+        }
+        let (position, acknowledged) =
+            (transaction.get_received_position(), transaction.get_acknowledged_versions().clone());
+        let previous_versions = (!self.is_cloud()).then(|| transaction.get_unpositioned_versions().clone());
+        // The messages before a bad one are kept. The store refuses to commit half of one.
+        let incoming = std::mem::take(&mut input.incoming);
+        input.result = self.receive_messages(transaction, incoming, input.following_messages, step, &mut input.events);
+        if let Some(versions) = previous_versions {
+            record_peer_delivery(transaction, (counterpart, self.peer_holder), &versions)?;
+            acknowledge_delivered_commits(transaction, versions)?;
+        }
+        partial_messages::store_progress(transaction, counterpart, &mut self.session, now_ms)?;
+        let has_download = self.is_cloud()
+            && (position != transaction.get_received_position()
+                || !acknowledged.contains_all(transaction.get_acknowledged_versions()));
+        Ok((transaction.get_received_position(), if has_download { count_download(transaction)? } else { None }))
     }
 
     fn receive_messages(

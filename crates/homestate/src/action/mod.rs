@@ -76,7 +76,10 @@ pub use homestate_core::{
 };
 
 pub(crate) use self::{
-    coordinator::ActionRuntime, early_writes::declare_overwrites, entry::count_held_actions, session::ActionSession,
+    coordinator::ActionRuntime,
+    early_writes::declare_overwrites,
+    entry::count_held_actions,
+    session::{ActionSession, PollInput},
     version_1::migrate_actions,
 };
 pub use self::{

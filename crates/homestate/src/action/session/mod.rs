@@ -32,7 +32,7 @@ use super::{
     progress::{abandon_forgotten_effects, adopt_decision, advance_actions, set_hold_cause, use_permit},
     report::{GrantWait, Reporter},
 };
-use crate::{BootTime, Result, Store};
+use crate::{BootTime, Result, Store, StoreTransaction};
 
 /// A permit is valid for this long after the earliest time at which the gate can have granted it.
 pub const PERMIT_LIFETIME_MS: u64 = 10_000;
@@ -168,6 +168,27 @@ pub(crate) struct ActionSession {
     pub unhandled_changes: Option<watch::Receiver<()>>,
 }
 
+/// The sync session's part of [`ActionSession::poll`].
+pub(crate) trait PollInput {
+    /// Runs first in the step's transaction, unless the actions are suspended. Returns the download count if it has raised that.
+    fn store_messages(
+        &mut self,
+        _transaction: &mut StoreTransaction<'_>,
+        _actions: &mut ActionSession,
+    ) -> Result<Option<u64>> {
+        Ok(None)
+    }
+
+    /// Returns `None` if the session has ended.
+    fn get_session(&mut self) -> Option<&mut Session>;
+}
+
+impl PollInput for Option<&mut Session> {
+    fn get_session(&mut self) -> Option<&mut Session> {
+        self.as_deref_mut()
+    }
+}
+
 impl Store {
     /// Returns a receiver that is notified when a [`crate::Exchange`] must run a step, and when an
     /// effect has started or ended.
@@ -193,7 +214,7 @@ impl Store {
         self.record_repair_refusal(&reason);
         let mut session = ActionSession::new(self, false);
         session.handle_event(self, &Event::Closed(reason));
-        session.poll(self, None)
+        session.poll(self, None::<&mut Session>)
     }
 
     /// Stores that a peer has closed a session because this device was removed.
@@ -237,6 +258,10 @@ impl ActionSession {
             answered_waits: BTreeMap::new(),
             unhandled_changes: None,
         }
+    }
+
+    pub fn has_request(&self, id: u64) -> bool {
+        self.in_flight.contains_key(&id)
     }
 
     /// Takes note of `event` for the next poll.
@@ -302,7 +327,7 @@ impl ActionSession {
     }
 
     /// Stores the replies, advances the actions and queues the next requests unless the session has ended.
-    pub fn poll(&mut self, store: &Store, mut session: Option<&mut Session>) -> Result<()> {
+    pub fn poll(&mut self, store: &Store, mut input: impl PollInput) -> Result<()> {
         let mut coordinator = store.actions.lock();
         self.send_deadline_ms = None;
         // Sync does not depend on the guard. Each operation on an action reports the error.
@@ -312,18 +337,21 @@ impl ActionSession {
             return Ok(());
         }
         let requests = coordinator.run_step(store, |step, entries| {
+            if let Some(count) = input.store_messages(step.transaction, self)? {
+                step.holder.download_count.raise_count(count);
+            }
             self.store_replies(step, entries)?;
             advance_actions(step, entries)?;
             let deadlines_ms = entries.iter().filter_map(Entry::get_send_deadline_ms);
             self.send_deadline_ms =
                 deadlines_ms.filter(|deadline_ms| *deadline_ms > step.now.boot_time.uptime_ms).min();
-            let Some(session) = &mut session else { return Ok(Vec::new()) };
+            let Some(session) = input.get_session() else { return Ok(Vec::new()) };
             self.update_queued_requests(step, entries, session);
             self.collect_requests(step, entries)
         })?;
         // Under the lock, so that no later change by another thread counts as handled.
         self.unhandled_changes = Some(store.watch_actions());
-        let Some(session) = session else { return Ok(()) };
+        let Some(session) = input.get_session() else { return Ok(()) };
         coordinator.revision += requests.len() as u64;
         for (request, sent) in requests {
             let id = if matches!(request, request::Request::Contract(contract::Request::Submit { .. })) {

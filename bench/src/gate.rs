@@ -11,6 +11,7 @@ use futures::future::try_join_all;
 use homestate_sim::fleet::os;
 use homestate_sim::fleet::random::derive_rng;
 use rand::Rng;
+use tokio::runtime::Handle;
 
 use crate::Environment;
 use crate::report::{Measurements, compute_percentile};
@@ -27,6 +28,11 @@ const RATE_EXPONENT: f64 = -0.5;
 pub trait Client: Send + 'static {
     /// Declares the items with `key_indexes`, debits [`AMOUNT`], and fails unless that commits.
     fn commit_action(&mut self, key_indexes: &[usize]) -> impl Future<Output = Result<()>> + Send;
+
+    /// Returns the runtime that runs the client's loop.
+    fn get_runtime(&self) -> Handle {
+        Handle::current()
+    }
 }
 
 pub trait Servers {
@@ -62,7 +68,7 @@ async fn run_clients<C: Client>(
         std::mem::take(clients).into_iter().zip(read_sets).enumerate().map(|(index, (mut client, read_sets))| {
             let rate = rates.as_ref().map(|rates| rates[index]);
             let mut rng = derive_rng(environment.work.workload.seed, "gate arrivals", index as u64);
-            tokio::spawn(async move {
+            client.get_runtime().spawn(async move {
                 let (mut latencies_ms, mut due_time) = (Vec::new(), start);
                 for key_indexes in read_sets.iter().cycle().take_while(|_| start.elapsed() < duration) {
                     due_time = match rate {

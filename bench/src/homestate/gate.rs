@@ -9,6 +9,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use homestate::action::{Action, ActionState, ActionStatus, MemoryGuard, Reason, Spend};
 use homestate::{Device, Options, ReadToken, Role, Write};
 use homestate_server::admin::{AdminClient, CreateHousehold, InitialBudget};
+use tokio::runtime::{self, Handle};
+use tokio::sync::oneshot;
 
 use super::cluster::{Cluster, SETUP_CONCURRENCY, STATE_TIMEOUT};
 use super::thin_client::ThinClient;
@@ -23,8 +25,26 @@ fn build_action(request_id: &str, reads: Vec<ReadToken>) -> Action {
     Action { reads, spend, ..Action::new(request_id, "booking") }
 }
 
+/// A real device shares its runtime with no other. The lock of one blocking pool would limit 64 to 8,500 actions a second.
+struct DeviceRuntime {
+    handle: Handle,
+    /// Dropping it ends the runtime's thread.
+    _stop: oneshot::Sender<()>,
+}
+
+impl DeviceRuntime {
+    fn start() -> Result<Self> {
+        let (runtime, (stop, stopped)) =
+            (runtime::Builder::new_current_thread().enable_all().build()?, oneshot::channel());
+        let handle = runtime.handle().clone();
+        std::thread::Builder::new().spawn(move || runtime.block_on(stopped))?;
+        Ok(Self { handle, _stop: stop })
+    }
+}
+
 struct GateClient {
     device: Device,
+    runtime: DeviceRuntime,
     keys: Vec<String>,
     commit_count: u64,
 }
@@ -50,9 +70,13 @@ impl GateClient {
             .map(|put| Write::put(work.format_key(put.key_index), put.value))
             .collect();
         device.save_transaction(&writes)?;
-        device.start_background_sync();
+        let runtime = DeviceRuntime::start()?;
+        {
+            let _context = runtime.handle.enter();
+            device.start_background_sync();
+        }
         device.sync().await?;
-        Ok(Self { device, keys: writes.into_iter().map(|write| write.key).collect(), commit_count: 0 })
+        Ok(Self { device, runtime, keys: writes.into_iter().map(|write| write.key).collect(), commit_count: 0 })
     }
 
     fn read_tokens(&self, key_indexes: &[usize]) -> Result<Vec<ReadToken>> {
@@ -87,6 +111,10 @@ impl gate::Client for GateClient {
         ensure!(status.state == ActionState::Committed, "an action with current reads was decided as {status:?}");
         self.commit_count += 1;
         Ok(())
+    }
+
+    fn get_runtime(&self) -> Handle {
+        self.runtime.handle.clone()
     }
 }
 

@@ -316,7 +316,7 @@ impl Link {
             drop(step_lock);
             (exchange, step)
         };
-        let (exchange, mut step) = if is_short && !needs_maintenance && Tasks::can_run_in_place() {
+        let (exchange, mut step) = if is_short && { static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("STEP").map_or(0, |text| text.parse().unwrap())); *V } == 2 { work(&self.context) } else if is_short && { static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("STEP").map_or(0, |text| text.parse().unwrap())); *V } == 1 && !needs_maintenance && Tasks::can_run_in_place() {
             Tasks::run_in_place(|| work(&self.context))
         } else {
             let mut work = pin!(self.context.spawn_blocking(work));

@@ -20,10 +20,6 @@ use std::{
 
 use clap::{CommandFactory, FromArgMatches, Parser};
 
-#[cfg(feature = "server")]
-#[global_allocator]
-static ALLOCATOR: homestate_executor::CachingAllocator = homestate_executor::CachingAllocator;
-
 const FIRST_COMMAND: &str = if cfg!(feature = "server") { "demo" } else { "join" };
 const AFTER_HELP: &str = "Device commands take --dir or HOMESTATE_DIR.\n\
     Exit codes: 0 success or committed, 1 error, 2 usage, 3 held, 4 refused.";

@@ -16,7 +16,6 @@
 //! `schedule` has the policy, and `threads` carries it out. See `journal/threads.md`.
 
 mod alarm;
-mod allocator;
 mod schedule;
 #[cfg(test)]
 mod tests;
@@ -35,7 +34,6 @@ pub use async_task::Task;
 use async_task::{Builder, ScheduleInfo, WithInfo};
 use tokio::runtime::{EnterGuard, Handle, RuntimeFlavor};
 
-pub use crate::allocator::CachingAllocator;
 use crate::{
     schedule::Queue,
     threads::{IS_BULK_YIELD, Shared},

@@ -142,7 +142,7 @@ impl<T> Schedule<T> {
                 (None, None) => Action::WaitInReactor,
                 (None, Some(end_time)) => {
                     let remaining = end_time.saturating_duration_since(now);
-                    let sleep_count = remaining.as_nanos().div_ceil(1000 * { static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("SLEEP").map_or(MAX_SLEEP.as_micros() as u64, |text| text.parse().unwrap())); *V } as u128).max(1);
+                    let sleep_count = remaining.as_nanos().div_ceil(MAX_SLEEP.as_nanos()).max(1);
                     Action::PollReactor { delay: remaining / sleep_count as u32 }
                 }
             };
@@ -153,7 +153,7 @@ impl<T> Schedule<T> {
         };
         self.is_poll_current = false;
         let is_behind = self.busy_start_time.is_some_and(|time| now >= time + MAX_BUSY_PERIOD) && self.has_task();
-        let has_backlog = self.queues[Queue::Live as usize].len() >= { static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("JOIN").map_or(MAX_TASKS_PER_THREAD as u64, |text| text.parse().unwrap())); *V } as usize * self.active_count;
+        let has_backlog = self.queues[Queue::Live as usize].len() >= MAX_TASKS_PER_THREAD * self.active_count;
         Action::Run { task, needs_thread: (is_behind || has_backlog) && self.active_count < self.max_active_count }
     }
 

@@ -16,7 +16,6 @@ use tokio::runtime::{self, Runtime};
 
 use crate::{
     alarm::Alarm,
-    allocator::ThreadCache,
     schedule::{Action, Membership, Queue, STALL_TIMEOUT, Schedule},
 };
 
@@ -138,7 +137,6 @@ impl Shared {
 
     fn run_thread(self: &Arc<Self>) {
         EXECUTOR.with(|executor| _ = executor.set(self.clone()));
-        let _cache = ({ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("CACHE").map_or(1, |text| text.parse().unwrap())); *V } == 1).then(ThreadCache::enable);
         let mut state = self.state.lock();
         loop {
             state.is_thread_starting = false;

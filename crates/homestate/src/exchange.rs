@@ -217,10 +217,6 @@ impl Exchange {
         !matches!(self.counterpart, Counterpart::Peer(_))
     }
 
-    pub(crate) fn is_synchronized(&self) -> bool {
-        self.state == ConnectionState::Synchronized
-    }
-
     /// Makes a standby exchange carry the store's actions. The previous one must have been dropped.
     pub fn activate(&mut self) {
         if matches!(self.counterpart, Counterpart::StandbyCloud) {

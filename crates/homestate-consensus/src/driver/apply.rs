@@ -4,9 +4,6 @@
 //! The event loop queues these steps, and whoever takes a shard's lock next runs them. That is the event loop itself for
 //! a small batch, and a task of the executor for a large one. The node counts a queued entry as applied, so the event
 //! loop calls [`Applier::run_all_steps`] before any output that could show the difference.
-//!
-//! A busy follower [defers](Applier::start_due_steps) a shard's entries until it has several: their code and their
-//! households are then in the processor's cache for all but the first.
 
 use std::{
     panic::{AssertUnwindSafe, catch_unwind},
@@ -28,9 +25,6 @@ use crate::{CommittedEntry, Error, Result, ShardId, StateMachine, node::Reply};
 const MIN_PARALLEL_STEP_COUNT: usize = 64;
 /// With more queued bytes in a shard the event loop applies them itself, so that a slow state machine slows the log.
 const MAX_QUEUED_BYTES: usize = 1 << 20;
-/// A shard's entries are deferred until there are this many, or they have this many bytes.
-const MAX_DEFERRED_ENTRY_COUNT: usize = 24;
-const MAX_DEFERRED_BYTES: usize = 64 << 10;
 
 enum Step {
     Apply(Vec<CommittedEntry>),
@@ -41,15 +35,6 @@ enum Step {
 struct Steps {
     steps: Vec<Step>,
     byte_count: usize,
-}
-
-#[derive(Default)]
-struct Batch {
-    steps: Steps,
-    /// The entries and replies in `steps`.
-    step_count: usize,
-    /// It has a reply, or too much to defer.
-    is_due: bool,
 }
 
 struct ShardQueue {
@@ -100,9 +85,9 @@ pub(super) struct Applier {
     executor: Executor,
     events: UnboundedSender<Event>,
     /// The steps that no queue has yet.
-    batches: FxHashMap<ShardId, Batch>,
-    /// One of `batches` is due.
-    has_due_batch: bool,
+    batch: FxHashMap<ShardId, Steps>,
+    /// The entries and replies in `batch`.
+    batch_step_count: usize,
     /// Every shard that has had steps since the last [`Self::run_all_steps`], or has failed.
     queues: FxHashMap<ShardId, Arc<ShardQueue>>,
     has_any_failed: Arc<AtomicBool>,
@@ -110,50 +95,29 @@ pub(super) struct Applier {
 
 impl Applier {
     pub fn new(state_machine: Arc<dyn StateMachine>, executor: Executor, events: UnboundedSender<Event>) -> Self {
-        let (batches, queues, has_any_failed) = Default::default();
-        Self { state_machine, executor, events, batches, has_due_batch: false, queues, has_any_failed }
+        let (batch, queues, has_any_failed) = Default::default();
+        Self { state_machine, executor, events, batch, batch_step_count: 0, queues, has_any_failed }
     }
 
     pub fn queue_entries(&mut self, shard: ShardId, entries: Vec<CommittedEntry>) {
-        let Batch { steps, step_count, is_due } = self.batches.entry(shard).or_default();
-        *step_count += entries.len();
-        steps.byte_count += entries.iter().map(|entry| size_of_val(entry) + entry.data.len()).sum::<usize>();
-        match steps.steps.last_mut() {
-            Some(Step::Apply(previous)) => previous.extend(entries),
-            _ => steps.steps.push(Step::Apply(entries)),
-        }
-        *is_due |= *step_count >= MAX_DEFERRED_ENTRY_COUNT || steps.byte_count >= MAX_DEFERRED_BYTES;
-        self.has_due_batch |= *is_due;
+        self.batch_step_count += entries.len();
+        let batch = self.batch.entry(shard).or_default();
+        batch.byte_count += entries.iter().map(|entry| size_of_val(entry) + entry.data.len()).sum::<usize>();
+        batch.steps.push(Step::Apply(entries));
     }
 
     /// Sends `result` after the shard's earlier entries are applied.
     pub fn queue_reply(&mut self, shard: ShardId, sender: oneshot::Sender<Result<Reply>>, result: Result<Reply>) {
-        let Batch { steps, step_count, is_due } = self.batches.entry(shard).or_default();
-        *step_count += 1;
-        steps.byte_count += size_of::<Step>();
-        steps.steps.push(Step::Reply(sender, result));
-        (*is_due, self.has_due_batch) = (true, true);
+        self.batch_step_count += 1;
+        let batch = self.batch.entry(shard).or_default();
+        batch.byte_count += size_of::<Step>();
+        batch.steps.push(Step::Reply(sender, result));
     }
 
     /// Runs the steps since the previous call, or leaves them to other threads.
     pub fn start_steps(&mut self) {
-        self.start_batches(|_| true, true);
-    }
-
-    /// As [`Self::start_steps`], but defers the few entries of a shard for which no reply waits.
-    pub fn start_due_steps(&mut self) {
-        if self.has_due_batch {
-            self.start_batches(|batch| batch.is_due, true);
-        }
-    }
-
-    /// `is_selected` accepts every due batch.
-    fn start_batches(&mut self, is_selected: fn(&Batch) -> bool, allows_tasks: bool) {
-        self.has_due_batch = false;
-        let step_count: usize =
-            self.batches.values().filter(|batch| is_selected(batch)).map(|batch| batch.step_count).sum();
-        let is_parallel = allows_tasks && step_count >= MIN_PARALLEL_STEP_COUNT;
-        for (shard, Batch { steps: mut batch, .. }) in self.batches.extract_if(|_, batch| is_selected(batch)) {
+        let is_parallel = std::mem::take(&mut self.batch_step_count) >= MIN_PARALLEL_STEP_COUNT;
+        for (shard, mut batch) in self.batch.drain() {
             let queue = self.queues.entry(shard).or_insert_with(|| {
                 let (state_machine, has_any_failed) = (self.state_machine.clone(), self.has_any_failed.clone());
                 let (has_failed, is_applying, queued) = Default::default();
@@ -182,7 +146,8 @@ impl Applier {
 
     /// Returns once every step has run, with the shards that have failed.
     pub fn run_all_steps(&mut self) -> Vec<ShardId> {
-        self.start_batches(|_| true, false);
+        self.batch_step_count = 0;
+        self.start_steps();
         self.queues.retain(|_, queue| {
             queue.run_steps();
             *queue.has_failed.lock()
@@ -260,25 +225,6 @@ mod tests {
                 assert!(state_machine.get_applied_index(shard) >= index);
             }
         }
-    }
-
-    #[tokio::test]
-    async fn entries_are_deferred_until_a_reply_a_limit_or_a_full_start() {
-        let (mut applier, state_machine) = start_applier();
-        let queue_entry = |applier: &mut Applier, shard, index, byte_count| {
-            applier.queue_entries(shard, vec![CommittedEntry { index, data: vec![0; byte_count].into() }]);
-            applier.start_due_steps();
-        };
-        let list_indexes = || [0, 1, 2, 3].map(|shard| state_machine.get_applied_index(shard));
-        (0..4).for_each(|shard| queue_entry(&mut applier, shard, 1, 0));
-        assert_eq!(list_indexes(), [0; 4]);
-        let reply = queue_batch(&mut applier, 0, 2..=2);
-        let max_index = MAX_DEFERRED_ENTRY_COUNT as u64;
-        (2..=max_index + 1).for_each(|index| queue_entry(&mut applier, 1, index, 0));
-        queue_entry(&mut applier, 2, 2, MAX_DEFERRED_BYTES);
-        assert_eq!((reply.await.unwrap().unwrap(), list_indexes()), (Reply::Index(2), [2, max_index, 2, 0]));
-        applier.start_steps();
-        assert_eq!(list_indexes(), [2, max_index + 1, 2, 1]);
     }
 
     #[tokio::test]

@@ -86,11 +86,6 @@ impl BatchCycle {
         self.length > self.max_length
     }
 
-    /// Reports whether the entry rate is high enough for cycles that delay every request.
-    pub fn is_busy(&self) -> bool {
-        !self.length.is_zero() && !self.is_lazy()
-    }
-
     pub fn count_entries(&mut self, entry_count: usize) {
         self.entry_count += entry_count;
     }

@@ -95,7 +95,7 @@ pub(super) fn start(
     let (packet_sender, packets) = mpsc::channel(PACKET_QUEUE_LENGTH);
     let transport = Transport::new(shared.clone(), &config.credentials, config.executor.clone(), packet_sender)?;
     let tick_interval = Duration::from_millis(config.options.tick_interval_ms);
-    let cycle = BatchCycle::new(Duration::from_micros({ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("CYCLE").map_or(2600, |text| text.parse().unwrap())); *V }), Instant::now());
+    let cycle = BatchCycle::new(Duration::from_micros(config.options.max_batch_delay_us), Instant::now());
     let node_config = NodeConfig {
         node: config.node,
         generation: config.generation,
@@ -197,7 +197,6 @@ impl EventLoop {
                 }
             }
             if is_tick {
-                self.applier.start_steps();
                 self.executor.set_batch_delay(self.cycle.update_length(now) / COLLECTOR_DELAY_DIVISOR);
                 self.node.tick(&*self.state_machine);
                 self.transport.close_idle_connections(time.monotonic_ms);
@@ -316,10 +315,7 @@ impl EventLoop {
                 Output::ClockChanged(clock) => self.shared.set_cluster_clock(clock),
             }
         }
-        match self.cycle.is_busy() && { static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("DEFER").map_or(0, |text| text.parse().unwrap())); *V } == 1 {
-            true => self.applier.start_due_steps(),
-            false => self.applier.start_steps(),
-        }
+        self.applier.start_steps();
         let failed_shards = self.applier.take_failed_shards();
         if !failed_shards.is_empty() {
             failed_shards.into_iter().for_each(|shard| self.node.report_apply_failure(shard));

@@ -325,7 +325,6 @@ impl<'a> Evaluation<'a> {
 
     /// Call it before the record is stored.
     pub fn update_trail(&mut self) -> Result<()> {
-        if 0 == ({ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("TRAIL").map_or(1, |text| text.parse().unwrap())); *V }) { return Ok(()); }
         let Content { principal, submission } = &self.input.content;
         let header = TrailHeader::new(submission, &principal.member, self.submitted_at_ms);
         let is_payload_shared =

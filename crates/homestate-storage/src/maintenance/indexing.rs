@@ -54,7 +54,7 @@ impl ChangedKeys {
     /// and the gate reads one only for a retry.
     fn iter_inline_versions(&mut self) -> impl Iterator<Item = &mut StoredVersion> {
         let entries = self.entries[..self.system_key_count].iter_mut();
-        let entries = entries.filter(|(range, _)| { static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("INLINE").map_or(0, |text| text.parse().unwrap())); *V } == 1 || !self.key_bytes[range.clone()].starts_with(ACTION_PREFIX.as_bytes()));
+        let entries = entries.filter(|(range, _)| !self.key_bytes[range.clone()].starts_with(ACTION_PREFIX.as_bytes()));
         entries.flat_map(|(_, versions)| versions)
     }
 }

@@ -52,7 +52,7 @@ impl Exchange {
         step: &mut Step,
     ) -> Result<Option<(Position, Option<u64>)>> {
         let (messages, is_reply) = (&input.incoming, |message: &Message| matches!(message, Message::Response { .. }));
-        let is_live = { static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("FUSE").map_or(1, |text| text.parse().unwrap())); *V } == 1 && self.state == ConnectionState::Synchronized
+        let is_live = self.state == ConnectionState::Synchronized
             && !store.is_repairing()
             && !self.repair.has_waiting_writes()
             && messages.iter().any(is_reply)

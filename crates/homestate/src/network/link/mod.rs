@@ -1,7 +1,7 @@
 //! Drives a [`Connection`] over TLS.
 //!
 //! The socket is read and written while a step runs on the blocking pool, so the next step finds
-//! all that arrived meanwhile and applies it under one disk sync. A short step of an idle link runs in place instead.
+//! all that arrived meanwhile and applies it under one disk sync.
 
 mod socket;
 
@@ -42,8 +42,6 @@ use crate::{
 const MAX_OUTPUT_BYTES: usize = 512 << 10;
 /// A catch-up is checkpointed after this much input, and otherwise at its end.
 const MAINTENANCE_INPUT_BYTES: u64 = 8 << 20;
-/// A step with more input is worth a thread of its own, so that the next messages are read meanwhile.
-const MAX_IN_PLACE_INPUT_BYTES: usize = 16 << 10;
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Why [`Link::wait_for_work`] returned.
@@ -295,18 +293,13 @@ impl Link {
         let ((incoming, was_full), inbox) = (self.inbox.take_messages(), self.inbox.clone());
         let has_input = !incoming.is_empty();
         let max_output_bytes = MAX_OUTPUT_BYTES.saturating_sub(self.framed.queued_bytes());
-        let is_short = exchange.is_synchronized()
-            && !was_full
-            && self.framed.is_flushed()
-            && self.step_due != StepDue::OnOutputRoom
-            && incoming.iter().map(Message::get_bulk_bytes).sum::<usize>() <= MAX_IN_PLACE_INPUT_BYTES;
         self.step_due = StepDue::OnEvent;
         self.action_changes.mark_unchanged();
         let needs_maintenance = self.framed.received_bytes() - self.maintained_input_bytes > MAINTENANCE_INPUT_BYTES;
         if needs_maintenance {
             self.maintained_input_bytes = self.framed.received_bytes();
         }
-        let work = move |context: &Context| {
+        let mut work = pin!(self.context.spawn_blocking(move |context| {
             // On a thread of its own it would still block the step, and would cost another malloc arena.
             if needs_maintenance {
                 context.store.run_maintenance_step();
@@ -315,17 +308,12 @@ impl Link {
             let step = exchange.run_streaming_step(&context.store, incoming, following_messages, max_output_bytes);
             drop(step_lock);
             (exchange, step)
-        };
-        let (exchange, mut step) = if is_short && { static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("STEP").map_or(0, |text| text.parse().unwrap())); *V } == 2 { work(&self.context) } else if is_short && { static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("STEP").map_or(0, |text| text.parse().unwrap())); *V } == 1 && !needs_maintenance && Tasks::can_run_in_place() {
-            Tasks::run_in_place(|| work(&self.context))
-        } else {
-            let mut work = pin!(self.context.spawn_blocking(work));
-            poll_fn(|task_context| {
-                self.poll_socket(task_context);
-                work.as_mut().poll(task_context)
-            })
-            .await
-        };
+        }));
+        let (exchange, mut step) = poll_fn(|task_context| {
+            self.poll_socket(task_context);
+            work.as_mut().poll(task_context)
+        })
+        .await;
 
         if *self.commits.borrow_and_update() > step.handled_commit_count {
             self.step_due = StepDue::Now;

@@ -2,10 +2,7 @@
 
 use std::time::Duration;
 
-use tokio::{
-    runtime::{Handle, RuntimeFlavor},
-    task::{JoinError, JoinHandle},
-};
+use tokio::task::{JoinError, JoinHandle};
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
 /// The tasks of one device.
@@ -15,7 +12,7 @@ pub struct Tasks(TaskTracker);
 impl Tasks {
     /// Reports whether this thread may call the other methods.
     pub fn can_spawn() -> bool {
-        Handle::try_current().is_ok()
+        tokio::runtime::Handle::try_current().is_ok()
     }
 
     pub fn spawn<T: Send + 'static>(&self, task: impl Future<Output = T> + Send + 'static) -> JoinHandle<T> {
@@ -36,16 +33,6 @@ impl Tasks {
         work: F,
     ) -> impl Future<Output = T> + use<T, F> {
         join_task(self.0.spawn_blocking(work))
-    }
-
-    /// Reports whether this thread may call [`Self::run_in_place`].
-    pub fn can_run_in_place() -> bool {
-        Handle::try_current().is_ok_and(|handle| handle.runtime_flavor() == RuntimeFlavor::MultiThread)
-    }
-
-    /// Runs `work` in the calling task, which saves two wakeups on its way. Another thread takes over the worker's other tasks.
-    pub fn run_in_place<T>(work: impl FnOnce() -> T) -> T {
-        tokio::task::block_in_place(work)
     }
 
     /// Returns when no task is running.

@@ -102,10 +102,11 @@ fn only_the_submitter_audits_a_payload_that_needs_no_approval_or_webhook() {
 #[test]
 fn detail_ends_with_the_record_and_is_bounded() {
     let mut world = World::create_with_shares([0; 3]);
-    let reads = (0..1000).map(|index| world.get_store(LAPTOP).get(&format!("memory/{index:020}")).unwrap().token);
+    let keys = (0..1000).map(|index| format!("{}/memory/{index:018}", index % 10));
+    let reads = keys.map(|key| world.get_store(LAPTOP).get(&key).unwrap().token);
     world.submit_and_sync(LAPTOP, Action { reads: reads.collect(), ..add_payload(build_booking("trip", 1)) });
     let recent = audit(&world, LAPTOP, "trip");
-    // Each key has 27 bytes, and the limit is 1 KiB.
+    // Each key has 27 bytes and shares no prefix with its predecessor, and the limit is 1 KiB.
     assert!((25..=1024 / 27).contains(&recent.reads.len()) && recent.reads.len() + recent.omitted_read_count == 1000);
     summarize_records(&mut world);
     world.sync(LAPTOP);

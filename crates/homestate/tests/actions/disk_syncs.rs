@@ -87,5 +87,5 @@ fn a_gated_action_syncs_a_fixed_number_of_times() {
         !world.get_store(index).take_started_effects().is_empty()
     });
     assert!(has_started);
-    assert_eq!((count_without_effect, count_syncs() - initial_count), (11, 8));
+    assert_eq!((count_without_effect, count_syncs() - initial_count), (8, 8));
 }

@@ -1,6 +1,6 @@
 import { readFile } from "node:fs/promises";
 import { uptime } from "node:os";
-import { join } from "node:path";
+import { resolve } from "node:path";
 
 import { DeviceClient } from "./device-client.js";
 import type { EffectSource, PendingEffect } from "./effects.js";
@@ -15,10 +15,15 @@ export interface DaemonOptions extends HttpOptions {
   handlerUrl?: string;
 }
 
+async function readEndpoint(path: string): Promise<{ url: string; handlerUrl: string; token: string }> {
+  const { http_address, handler_address, token } = JSON.parse(await readFile(path, "utf8"));
+  return { url: `http://${http_address}`, handlerUrl: `http://${handler_address}`, token };
+}
+
 /** A device that `homestate serve` runs. Several processes may share it. */
 export class DaemonClient extends DeviceClient {
-  readonly #transport: HttpTransport;
-  readonly #handlerTransport: HttpTransport;
+  #transport: HttpTransport;
+  #handlerTransport: HttpTransport;
 
   constructor(options: DaemonOptions) {
     super();
@@ -26,18 +31,21 @@ export class DaemonClient extends DeviceClient {
     this.#handlerTransport = new HttpTransport([options.handlerUrl ?? options.url], options);
   }
 
-  /** Reads the address and the token of the daemon that serves `directory`. */
+  /** Reads the address and the token of the daemon that serves `directory`, and follows its restarts. */
   static async connect(directory: string, options: Omit<HttpOptions, "token"> = {}): Promise<DaemonClient> {
-    const text = await readFile(join(directory, "daemon.json"), "utf8").catch((cause: unknown) => {
+    const path = resolve(directory, "daemon.json");
+    let endpoint = await readEndpoint(path).catch((cause: unknown) => {
       throw new HomestateError("unavailable", `no daemon serves ${directory}: ${cause}`, { cause });
     });
-    const { http_address, handler_address, token } = JSON.parse(text);
-    return new DaemonClient({
-      ...options,
-      url: `http://${http_address}`,
-      handlerUrl: `http://${handler_address}`,
-      token,
-    });
+    // A daemon that is stopping still accepts the outcomes of its effects, whether or not the file exists.
+    const refreshEndpoint = async () => (endpoint = await readEndpoint(path).catch(() => endpoint));
+    const httpOptions = { ...options, token: () => endpoint.token };
+    const client = new DaemonClient({ ...endpoint, ...httpOptions });
+    const buildTransport = (name: "url" | "handlerUrl") =>
+      new HttpTransport([endpoint[name]], httpOptions, async () => (await refreshEndpoint())[name]);
+    client.#transport = buildTransport("url");
+    client.#handlerTransport = buildTransport("handlerUrl");
+    return client;
   }
 
   protected execute(name: string, parameters: object): Promise<unknown> {

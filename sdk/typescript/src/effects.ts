@@ -2,6 +2,7 @@
 
 import { AsyncLocalStorage } from "node:async_hooks";
 
+import { isUnavailable } from "./errors.js";
 import type { Effect, OptionsOf } from "./types.js";
 import { encodeJson } from "./values.js";
 
@@ -109,9 +110,13 @@ export class EffectWorker {
     });
     const charged = Number.isSafeInteger(report.charged) && report.charged! >= 0 ? report.charged : undefined;
     await finish(report)
-      .catch((error: unknown) =>
-        finish({ outcome: report.outcome, charged, result: describeError(error) }).catch(() => Promise.reject(error)),
-      )
+      // The daemon may have closed an idle connection. It stores an effect's outcome only once.
+      .catch((error: unknown) => (isUnavailable(error) ? finish(report) : Promise.reject(error)))
+      .catch((error: unknown) => {
+        if (isUnavailable(error)) throw error;
+        const fields = { outcome: report.outcome, charged, result: describeError(error) };
+        return finish(fields).catch(() => Promise.reject(error));
+      })
       .catch((error: unknown) =>
         process.emitWarning(
           `the outcome ${report.outcome} of ${encodeJson(action.request_id)} is not stored: ${error}`,

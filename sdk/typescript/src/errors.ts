@@ -30,3 +30,7 @@ export function parseError(text: string): HomestateError | undefined {
     return undefined;
   }
 }
+
+export function isUnavailable(error: unknown): boolean {
+  return error instanceof HomestateError && error.code === "unavailable";
+}

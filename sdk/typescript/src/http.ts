@@ -3,7 +3,7 @@
 import type { EventSourceMessage } from "eventsource-parser";
 import { EventSourceParserStream } from "eventsource-parser/stream";
 
-import { HomestateError, parseError } from "./errors.js";
+import { HomestateError, isUnavailable, parseError } from "./errors.js";
 import { readPaths } from "./generated/device.js";
 import type { ChangePage, Item } from "./types.js";
 import { encodeJson } from "./values.js";
@@ -15,11 +15,15 @@ const IDEMPOTENT_OPERATIONS = new Set([
   "action/refund",
   "action/submit",
   "action/submit-group",
-  "budget/transfer",
   "scope/create",
 ]);
-/** They become idempotent with a `request_id`. */
-const ITEM_WRITES = new Set(["put", "delete", "write"]);
+/** These operations become idempotent with an optional parameter, which has this name. */
+const ID_PARAMETERS = new Map([
+  ["budget/transfer", "transfer_id"],
+  ["delete", "request_id"],
+  ["put", "request_id"],
+  ["write", "request_id"],
+]);
 const MIN_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 2000;
 /** A stream sends a comment every 15 s. */
@@ -39,9 +43,17 @@ export interface EventStream {
   events: AsyncIterable<EventSourceMessage>;
 }
 
+/** Takes the error of `fetch`, whose cause has a code of OpenSSL or Node.js. */
+function isCertificateError(error: unknown): boolean {
+  return /CERT|LEAF_SIGNATURE/.test(String((error as { cause?: { code?: unknown } } | undefined)?.cause?.code));
+}
+
 function buildUnavailableError(url: string, cause: unknown): HomestateError {
   const reason = cause instanceof Error && cause.cause instanceof Error ? cause.cause : cause;
-  return new HomestateError("unavailable", `the request to ${url} failed: ${reason}`, { cause });
+  const advice = isCertificateError(cause)
+    ? "; NODE_EXTRA_CA_CERTS must name the cluster's ca.pem, and the URL a host in the node's certificate"
+    : "";
+  return new HomestateError("unavailable", `the request to ${url} failed: ${reason}${advice}`, { cause });
 }
 
 function sleep(durationMs: number, signal?: AbortSignal): Promise<void> {
@@ -56,17 +68,15 @@ function sleep(durationMs: number, signal?: AbortSignal): Promise<void> {
   });
 }
 
-function isUnavailable(error: unknown): boolean {
-  return error instanceof HomestateError && error.code === "unavailable";
-}
-
 export class HttpTransport {
   readonly #urls: string[];
   readonly #options: HttpOptions;
+  readonly #findUrl: (() => Promise<string>) | undefined;
   /** Of the address that last worked. */
   #urlIndex: number;
 
-  constructor(urls: string[], options: HttpOptions) {
+  /** `findUrl` precedes each attempt, and returns the current address of a server that moves. */
+  constructor(urls: string[], options: HttpOptions, findUrl?: () => Promise<string>) {
     const invalidUrl = urls.find((url) => !/^https?:\/\//.test(url) || !URL.canParse(url));
     if (urls.length === 0 || invalidUrl !== undefined) {
       throw new HomestateError(
@@ -76,15 +86,17 @@ export class HttpTransport {
     }
     this.#urls = urls.map((url) => url.replace(/\/+$/, ""));
     this.#options = options;
+    this.#findUrl = findUrl;
     this.#urlIndex = Math.floor(Math.random() * urls.length);
   }
 
   /** Executes the operation `name` under the path `base`. */
   async execute(base: string, name: string, parameters: object): Promise<unknown> {
     const retryTimeoutMs = this.#options.retryTimeoutMs ?? 60_000;
-    const needsId = ITEM_WRITES.has(name) && retryTimeoutMs > 0 && !(parameters as { request_id?: string }).request_id;
-    const isSafe = ITEM_WRITES.has(name) || IDEMPOTENT_OPERATIONS.has(name) || readPaths.includes(`/v1/${name}`);
-    const body = needsId ? { ...parameters, request_id: crypto.randomUUID() } : parameters;
+    const idName = ID_PARAMETERS.get(name);
+    const needsId = idName && retryTimeoutMs > 0 && !(parameters as Record<string, unknown>)[idName];
+    const isSafe = idName !== undefined || IDEMPOTENT_OPERATIONS.has(name) || readPaths.includes(`/v1/${name}`);
+    const body = needsId ? { ...parameters, [idName]: crypto.randomUUID() } : parameters;
     return this.post(`${base}/${name}`, body, isSafe ? undefined : 0);
   }
 
@@ -174,13 +186,15 @@ export class HttpTransport {
     run: (baseUrl: string) => Promise<T>,
   ): Promise<T> {
     const deadlineMs = performance.now() + timeoutMs;
+    const untrustedUrlIndexes = new Set<number>();
     for (let failureCount = 0; ; failureCount++) {
       signal?.throwIfAborted();
       const urlIndex = this.#urlIndex;
       try {
-        return await run(this.#urls[urlIndex]!);
+        return await run((await this.#findUrl?.()) ?? this.#urls[urlIndex]!);
       } catch (error) {
-        if (!isUnavailable(error)) throw error;
+        if (isCertificateError((error as Error | undefined)?.cause)) untrustedUrlIndexes.add(urlIndex);
+        if (!isUnavailable(error) || untrustedUrlIndexes.size === this.#urls.length) throw error;
         if (this.#urlIndex === urlIndex) this.#urlIndex = (urlIndex + 1) % this.#urls.length;
         const backoffMs = Math.min(MAX_BACKOFF_MS, MIN_BACKOFF_MS * 2 ** failureCount) * (0.5 + Math.random() / 2);
         if (performance.now() + backoffMs >= deadlineMs) throw error;

@@ -1,6 +1,8 @@
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { once } from "node:events";
 import { createServer, type RequestListener, type Server } from "node:http";
+import { createServer as createHttpsServer } from "node:https";
 import type { AddressInfo } from "node:net";
 import { buffer } from "node:stream/consumers";
 import { after, before, test } from "node:test";
@@ -86,6 +88,19 @@ test("bad options fail at once", async () => {
   const client = new CloudClient({ urls: `http://${cluster.nodes[0]!.http_address}`, token: async () => "wrong" });
   await assert.rejects(client.followEvents().next(), { code: "unauthenticated" });
   await assert.rejects(client.openHousehold(cluster.createHousehold()).watch().next(), { code: "unauthenticated" });
+});
+
+test("an untrusted certificate ends a feed, unless another address works", async () => {
+  const options = ["-x509", "-newkey", "ed25519", "-nodes", "-keyout", "-", "-subj", "/CN=localhost"];
+  const pem = execFileSync("openssl", ["req", ...options], { stdio: "pipe" });
+  const server = createHttpsServer({ key: pem, cert: pem }).listen(0, "127.0.0.1");
+  servers.push(server);
+  await once(server, "listening");
+  const url = `https://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  const signal = AbortSignal.timeout(60_000);
+  await assert.rejects(cluster.buildClient([url]).followEvents({ signal }).next(), /NODE_EXTRA_CA_CERTS/);
+  const urls = [...Array(3).fill(url), `http://${cluster.nodes[0]!.http_address}`];
+  await Promise.all(Array.from({ length: 8 }, () => cluster.buildClient(urls).readEvents()));
 });
 
 test("writes, watches and the event feed continue when a node is killed", async () => {

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
-import { existsSync, writeFileSync } from "node:fs";
+import { type ChildProcess, spawn } from "node:child_process";
+import { existsSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, describe, test, type TestContext } from "node:test";
 
@@ -41,12 +41,17 @@ async function joinHousehold(): Promise<{ laptop: Device; phone: Device; directo
   return { laptop, phone, directory: cluster.getDevicePath(household, "laptop") };
 }
 
-async function joinWithDaemon(context: TestContext): Promise<{ laptop: DeviceClient; phone: Device }> {
-  const { laptop, phone, directory } = await joinHousehold();
-  await laptop.close();
+async function startDaemon(context: TestContext, directory: string): Promise<ChildProcess> {
   const daemon = spawn("homestate", ["serve", "--dir", directory], { stdio: "ignore" });
   context.after(() => stopProcess(daemon));
   await waitUntil(() => existsSync(join(directory, "daemon.json")));
+  return daemon;
+}
+
+async function joinWithDaemon(context: TestContext): Promise<{ laptop: DeviceClient; phone: Device }> {
+  const { laptop, phone, directory } = await joinHousehold();
+  await laptop.close();
+  await startDaemon(context, directory);
   return { laptop: await DaemonClient.connect(directory), phone };
 }
 
@@ -155,6 +160,48 @@ for (const [name, setUp] of setups) {
     });
   });
 }
+
+test("a client follows its daemon to new ports and a new token", async (context) => {
+  const { laptop, directory } = await joinHousehold();
+  await laptop.close();
+  const daemon = await startDaemon(context, directory);
+  const client = await DaemonClient.connect(directory, { retryTimeoutMs: 0 });
+  const pages = client.watch("rule/");
+  await pages.next();
+  await stopProcess(daemon);
+  rmSync(join(directory, "http-token"));
+  await startDaemon(context, directory);
+  const worker = await client.startEffectHandler(() => "booked");
+  await client.put("rule/seat", "aisle");
+  assert.equal((await pages.next()).value.items[0].key, "rule/seat");
+  assert.equal((await client.submitAction(buildBooking("trip"))).result, "booked");
+  await Promise.all([pages.return(undefined), worker.stop()]);
+});
+
+test("an effect's result survives a failed connection to the daemon", async (context) => {
+  const { laptop } = await joinWithDaemon(context);
+  const worker = await laptop.startEffectHandler(() => {
+    context.mock.method(globalThis, "fetch", () => Promise.reject(new Error("ECONNRESET")), { times: 1 });
+    return { confirmation: "XY456" };
+  });
+  assert.deepEqual((await laptop.submitAction(buildBooking("trip"))).result, { confirmation: "XY456" });
+  await worker.stop();
+});
+
+test("a transfer whose answer is lost moves its amount once", async (context) => {
+  const { laptop, phone } = await joinWithDaemon(context);
+  const [donor, recipient] = [(await laptop.call("status")).device, (await phone.call("status")).device];
+  await laptop.call("budget/set", { name: "weekly", limit: 1000, currency: "EUR", period: "week", escrow: 500 });
+  await laptop.call("budget/split", { name: "weekly", shares: { [donor]: 500 } });
+  await phone.sync();
+  await laptop.sync();
+  const sendRequest = fetch;
+  const loseAnswer: typeof fetch = (...request) =>
+    sendRequest(...request).then(() => Promise.reject(new Error("ECONNRESET")));
+  context.mock.method(globalThis, "fetch", loseAnswer, { times: 1 });
+  const budget = await laptop.call("budget/transfer", { name: "weekly", device: recipient, amount: 100 });
+  assert.equal(budget.local_share, 400);
+});
 
 test("close waits for an effect, ends a watch and releases the store", async () => {
   const { laptop, directory } = await joinHousehold();

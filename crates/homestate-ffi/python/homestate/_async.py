@@ -22,18 +22,47 @@ _Blocking = TypeVar("_Blocking")
 _MAX_THREAD_COUNT = 4096
 
 
+def _start_call(executor: ThreadPoolExecutor, call: Callable[[], _Result]) -> asyncio.Future[_Result]:
+    """Await the result with `asyncio.wait`, which does not pass a cancellation on to it."""
+    future = asyncio.get_running_loop().run_in_executor(executor, contextvars.copy_context().run, call)
+    # Keeps asyncio from logging the exception of a call whose caller was cancelled.
+    future.add_done_callback(lambda _: future.cancelled() or future.exception())
+    return future
+
+
+class _IteratorAdapter(AsyncIterator[_Result]):
+    """Skips None. The next step continues a cancelled one, which would end an asynchronous generator."""
+
+    def __init__(self, iterator: Iterator[_Result | None], executor: ThreadPoolExecutor) -> None:
+        self._iterator = iterator
+        self._executor = executor
+        self._lock = asyncio.Lock()
+        self._step: asyncio.Future[list[_Result | None]] | None = None
+
+    async def __anext__(self) -> _Result:
+        async with self._lock:
+            while True:
+                step = self._step = self._step or _start_call(self._executor, lambda: _take_one(self._iterator))
+                await asyncio.wait([step])
+                self._step = None
+                if not (elements := step.result()):
+                    raise StopAsyncIteration
+                if elements[0] is not None:
+                    return elements[0]
+
+
 class _Adapter(Generic[_Blocking]):
     def __init__(self, blocking: _Blocking, executor: ThreadPoolExecutor) -> None:
         self._blocking = blocking
         self._executor = executor
 
     async def _run(self, call: Callable[[], _Result]) -> _Result:
-        return await asyncio.get_running_loop().run_in_executor(self._executor, contextvars.copy_context().run, call)
+        future = _start_call(self._executor, call)
+        await asyncio.wait([future])
+        return future.result()
 
-    async def _iterate(self, iterator: Iterator[_Result | None]) -> AsyncIterator[_Result]:
-        while elements := await self._run(lambda: _take_one(iterator)):
-            if elements[0] is not None:
-                yield elements[0]
+    def _iterate(self, iterator: Iterator[_Result | None]) -> AsyncIterator[_Result]:
+        return _IteratorAdapter(iterator, self._executor)
 
     @contextlib.asynccontextmanager
     async def _collect_writes(

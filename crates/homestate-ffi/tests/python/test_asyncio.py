@@ -1,5 +1,7 @@
 import asyncio
+import threading
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import pytest
@@ -43,6 +45,34 @@ def test_items_plans_and_watches(create_invite: Callable[..., str]) -> None:
             assert (await gifts.get("idea")).text == "scarf"
             with pytest.raises(homestate.InvalidInputError):
                 await device.get("")
+
+    asyncio.run(run_test())
+
+
+def test_a_watch_continues_after_a_cancelled_step(create_invite: Callable[..., str]) -> None:
+    async def run_test() -> None:
+        async with await AsyncDevice.join("laptop", "laptop", create_invite()) as device:
+            changes = device.watch("rule/")
+            for index in range(3):
+                with pytest.raises(asyncio.TimeoutError):
+                    await asyncio.wait_for(anext(changes), 0.01)
+                await device.put(f"rule/{index}", "any")
+                assert (await anext(changes)).key == f"rule/{index}"
+
+    asyncio.run(run_test())
+
+
+def test_a_call_that_is_cancelled_before_its_thread_starts_still_runs(create_invite: Callable[..., str]) -> None:
+    async def run_test() -> None:
+        with Device.join("laptop", "laptop", create_invite()) as blocking, ThreadPoolExecutor(1) as executor:
+            device, is_released = AsyncDevice(blocking, executor), threading.Event()
+            executor.submit(is_released.wait)
+            put = asyncio.ensure_future(device.put("seat", "aisle"))
+            await asyncio.sleep(0)
+            put.cancel()
+            await asyncio.wait([put])
+            is_released.set()
+            assert (await device.get("seat")).text == "aisle"
 
     asyncio.run(run_test())
 

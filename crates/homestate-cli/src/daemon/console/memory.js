@@ -11,9 +11,16 @@ import { readQuery } from "./queries.js";
 const PAGE_ITEM_COUNT = 20;
 const SEARCH_HIT_COUNT = 50;
 
+function renderScopeSelect(state, label) {
+  const options = [["", "Everyone"], ...state.scopeNames.map((name) => [name, name])];
+  return createSelect(state, label, "memoryScope", options, { memoryPages: [] });
+}
+
 /** `draft.token` is the read from which the edit began, so a version that arrives meanwhile stays as a conflict. */
 function renderEditor(state, draft) {
-  const { scope, key, token, text, hasCrLf } = draft;
+  const { key, token, text, hasCrLf } = draft;
+  // If the selected scope has been deleted, the write of a new item fails, so that it does not reach everyone.
+  const scope = token ? draft.scope : state.view.memoryScope || undefined;
   const updateDraft = (name) => (event) => state.updateView({ draft: { ...draft, [name]: event.currentTarget.value } });
   const saveDraft = async () => {
     // A text area turns every line break into a line feed.
@@ -26,8 +33,9 @@ function renderEditor(state, draft) {
     "article",
     "",
     token ? createElement("h3", "", ...renderKey(draft)) : h("label", null, "Key", h("input", { name: "key", value: key, onInput: updateDraft("key"), autocapitalize: "off" })),
+    !token && (scope || state.scopeNames.length > 0) && renderScopeSelect(state, "Save in"),
     h("label", null, "Value", h("textarea", { value: text, rows: 4, onInput: updateDraft("text") })),
-    createElement("div", "buttons", createButton(state, "Save", token ?? null, saveDraft), createViewButton(state, "Discard", { draft: undefined })),
+    createElement("div", "buttons", createButton(state, "Save", token ?? scope ?? null, saveDraft), createViewButton(state, "Discard", { draft: undefined })),
   );
 }
 
@@ -93,14 +101,15 @@ function renderErasure(state, scope) {
 export function renderMemory(state) {
   const scope = state.scopeNames.find((name) => name === state.view.memoryScope);
   const reset = { memoryPages: [] };
+  const isAdding = state.view.draft && !state.view.draft.token;
   return [
     createElement(
       "div",
       "fields",
       createField(state, "Words", "memoryQuery", { type: "search" }, reset),
       createField(state, "Key starts with", "memoryPrefix", {}, reset),
-      state.scopeNames.length > 0 && createSelect(state, "Scope", "memoryScope", [["", "Everyone"], ...state.scopeNames.map((name) => [name, name])], reset),
-      !state.view.draft && !isDeviceRemoved(state) && createViewButton(state, "Add", { draft: { scope, key: state.view.memoryPrefix ?? "", text: "" } }),
+      state.scopeNames.length > 0 && !isAdding && renderScopeSelect(state, "Scope"),
+      !state.view.draft && !isDeviceRemoved(state) && createViewButton(state, "Add", { memoryScope: scope, draft: { key: state.view.memoryPrefix ?? "", text: "" } }),
     ),
     renderResults(state, scope),
     renderErasure(state, scope),

@@ -157,6 +157,26 @@ fn console_browses_searches_and_corrects_items() {
 
 #[test]
 #[ignore = "needs Chromium and chromedriver"]
+fn console_adds_an_item_to_the_scope_that_it_shows() {
+    let fixture = Fixture::start();
+    let [laptop, _phone, _outsider] = crate::scopes::join_family(&fixture);
+    let _daemon = laptop.start_daemon(&["--offline"]);
+    let browser = Browser::open_console(&laptop);
+    let markup = "<img src=x><b>scarf</b> &amp;";
+    browser.click_element("//a[. = 'Memory']");
+    browser.click_element("//button[. = 'Add']");
+    browser.click_element("//option[. = 'gifts']");
+    browser.type_text("//input[@name = 'key']", "<i>idea");
+    browser.type_text("//textarea", markup);
+    browser.click_element("//button[. = 'Save']");
+    browser.wait_for_text("items", markup);
+    assert!(laptop.get_values("<i>idea").is_empty());
+    assert_eq!(laptop.call(&["get", "<i>idea", crate::scopes::GIFTS])["versions"][0]["value"], markup);
+    assert_eq!(browser.count_elements("#items img, #items b, #items i"), 0);
+}
+
+#[test]
+#[ignore = "needs Chromium and chromedriver"]
 fn console_sets_and_changes_an_allowance() {
     let fixture = Fixture::start();
     let [laptop] = fixture.join_owners(["laptop"]);

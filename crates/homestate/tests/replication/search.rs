@@ -55,6 +55,9 @@ fn words_match_in_any_script_and_encoding() {
         ("학교에서 만나요", &["학교"], &["교학"]),
         ("मुझे किताब पसंद है", &["किताब"], &["कताब"]),
         ("\u{2764}\u{fe0f}Пицца XY123", &["пицца", "xy123"], &["xy12"]),
+        // SQLite's tables end at Unicode 6.1, and it takes every later character for a letter.
+        ("🥳party with \u{2068}Anna\u{2069}, 50₽ ᲥᲐᲠᲗ", &["party", "anna", "50", "ქართ", "party🧁"], &["🧁"]),
+        ("Ge\u{ad}burts\u{ad}tag in Łódź, Tromsø, ILIK", &["geburtstag", "lodz", "tromso", "ılık"], &["tag"]),
     ];
     for (value, matching_queries, other_queries) in cases {
         store.put("k", value).unwrap();
@@ -142,6 +145,25 @@ fn the_index_is_created_by_a_search_and_deleted_with_superseded_values() {
     laptop.compact().unwrap();
     assert_eq!(find_keys(laptop, "text", &SearchOptions { limit: 10_000, ..SearchOptions::default() }).len(), 5000);
     assert!(!has_word());
+}
+
+#[test]
+fn damage_that_keeps_the_index_well_formed_changes_no_hit() {
+    let mut network = Network::new(2);
+    let directory = create_store(&mut network);
+    let store = &network.stores[LAPTOP];
+    store.put("gift/1", "zanzibar").unwrap();
+    store.put("gift/2", "scarf").unwrap();
+    for (original, damaged) in [("zanzibar", "zanzibas"), ("zanzibar", "zanzixyz"), ("gift/1", "gift/2")] {
+        assert_eq!(search_keys(store, "zanzibar"), ["gift/1"]);
+        let path = fs::read_dir(directory.path().join("search")).unwrap().next().unwrap().unwrap().path();
+        let mut content = fs::read(&path).unwrap();
+        let offset = content.windows(original.len()).position(|bytes| bytes == original.as_bytes()).unwrap();
+        content[offset..][..damaged.len()].copy_from_slice(damaged.as_bytes());
+        fs::write(&path, content).unwrap();
+        assert_eq!(search_keys(store, "zanzibar"), ["gift/1"], "{damaged}");
+        fs::remove_file(path).unwrap();
+    }
 }
 
 #[test]

@@ -34,8 +34,10 @@ const OPEN_FLAGS: OpenFlags = OpenFlags::SQLITE_OPEN_READ_WRITE.union(OpenFlags:
 #[repr(C)]
 struct CheckedFile {
     base: sqlite3_file,
-    /// `None` only while SQLite opens the database and reads its header.
+    /// `None` while SQLite opens the database and reads its header, and for derived data.
     monitor: Option<Arc<Monitor>>,
+    /// Set by [`open_derived`], once SQLite has read the header.
+    is_derived: bool,
     is_wal: bool,
     /// The commit whose frames were written last, until its sync or a failure.
     unsynced_commit: Option<WalEnd>,
@@ -45,6 +47,22 @@ struct CheckedFile {
 
 /// Opens the database at `path`. All its connections must have the same `monitor`.
 pub fn open_checked(path: &Path, monitor: &Arc<Monitor>) -> Result<Connection> {
+    Ok(open_connection(path, OPEN_FLAGS, |file| file.monitor = Some(monitor.clone()))?)
+}
+
+/// Opens or creates a database of derived data, without a WAL. A damaged page fails its read, and is no damage to the store.
+pub fn open_derived(path: &Path) -> rusqlite::Result<Connection> {
+    let connection = open_connection(path, OPEN_FLAGS | OpenFlags::SQLITE_OPEN_CREATE, |file| file.is_derived = true)?;
+    reserve_checksum_bytes(&connection);
+    // Otherwise SQLite may never write a page that it has freed, which then has no checksum.
+    connection.pragma_update(None, "secure_delete", true).map(|()| connection)
+}
+
+fn open_connection(
+    path: &Path,
+    flags: OpenFlags,
+    configure_file: impl FnOnce(&mut CheckedFile),
+) -> rusqlite::Result<Connection> {
     static REGISTRATION: Once = Once::new();
     // SAFETY: the parent is built in and static. Its methods other than `xOpen` ignore their VFS argument.
     REGISTRATION.call_once(|| unsafe {
@@ -53,12 +71,12 @@ pub fn open_checked(path: &Path, monitor: &Arc<Monitor>) -> Result<Connection> {
         let vfs = sqlite3_vfs { szOsFile: file_bytes, zName: NAME.as_ptr(), xOpen: Some(open_file), ..parent };
         ffi::sqlite3_vfs_register(Box::leak(Box::new(vfs)), 0);
     });
-    let connection = Connection::open_with_flags_and_vfs(path, OPEN_FLAGS, NAME)?;
+    let connection = Connection::open_with_flags_and_vfs(path, flags, NAME)?;
     let mut file: *mut CheckedFile = std::ptr::null_mut();
     // SAFETY: the opcode writes the pointer of the main file, which `open_file` has initialized.
     unsafe {
         control_main_file(&connection, ffi::SQLITE_FCNTL_FILE_POINTER, &mut file);
-        (*file).monitor = Some(monitor.clone());
+        configure_file(&mut *file);
     }
     Ok(connection)
 }
@@ -155,6 +173,7 @@ unsafe extern "C" fn open_file(
             file.cast::<CheckedFile>().write(CheckedFile {
                 base: sqlite3_file { pMethods: &METHODS },
                 monitor,
+                is_derived: false,
                 is_wal,
                 unsynced_commit: None,
                 is_synced: false,
@@ -176,12 +195,22 @@ unsafe extern "C" fn get_characteristics(file: *mut sqlite3_file) -> c_int {
     unsafe { call_parent!(file, xDeviceCharacteristics) & !ffi::SQLITE_IOCAP_SUBPAGE_READ }
 }
 
+unsafe fn is_last_error_of_block(file: *mut sqlite3_file) -> bool {
+    let mut error_code: c_int = 0;
+    unsafe { call_parent!(file, xFileControl, ffi::SQLITE_FCNTL_LAST_ERRNO, (&raw mut error_code).cast()) };
+    platform::is_block_error(&io::Error::from_raw_os_error(error_code))
+}
+
 unsafe extern "C" fn read_file(file: *mut sqlite3_file, buffer: *mut c_void, length: c_int, offset: i64) -> c_int {
-    let CheckedFile { monitor, is_wal, unsynced_commit, .. } = unsafe { &mut *file.cast::<CheckedFile>() };
+    let CheckedFile { monitor, is_derived, is_wal, unsynced_commit, .. } = unsafe { &mut *file.cast::<CheckedFile>() };
     // SQLite writes a commit's header again after it has read its frames.
     *unsynced_commit = None;
     let read = |buffer: *mut c_void, length: usize, offset: u64| {
-        let code = unsafe { call_parent!(file, xRead, buffer, length as c_int, offset as i64) };
+        let code = match unsafe { call_parent!(file, xRead, buffer, length as c_int, offset as i64) } {
+            // The VFS of Windows has no code of its own for a block that the disk cannot read.
+            ffi::SQLITE_IOERR_READ if unsafe { is_last_error_of_block(file) } => ffi::SQLITE_IOERR_CORRUPTFS,
+            code => code,
+        };
         #[cfg(test)]
         let code = match !*is_wal && super::read_errors::tests::consume_database_fault(offset, length) {
             true => ffi::SQLITE_IOERR_CORRUPTFS,
@@ -223,9 +252,10 @@ unsafe extern "C" fn read_file(file: *mut sqlite3_file, buffer: *mut c_void, len
     };
     // An open reads the header without a lock, so a checkpoint may tear that read. SQLite takes only the page
     // size from it, and reads the page again under a lock.
-    let Some(monitor) = monitor else { return SQLITE_OK };
-    if condition != Condition::Intact {
-        monitor.set_damaged(true);
+    match monitor {
+        None if !*is_derived => return SQLITE_OK,
+        Some(monitor) if condition != Condition::Intact => monitor.set_damaged(true),
+        _ => {}
     }
     if condition == Condition::Damaged { SQLITE_IOERR_DATA } else { SQLITE_OK }
 }

@@ -4,6 +4,8 @@ use std::path::Path;
 
 use rusqlite::{Connection, OptionalExtension, Result};
 
+use crate::store::integrity::vfs::open_derived;
+
 const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS cursor (id INTEGER PRIMARY KEY, token TEXT NOT NULL);
     CREATE TABLE IF NOT EXISTS keys (id INTEGER PRIMARY KEY, key TEXT NOT NULL UNIQUE);
@@ -16,7 +18,7 @@ pub(crate) struct SearchIndex(Connection);
 impl SearchIndex {
     /// Without a `path`, the index is empty and in memory.
     pub fn open(path: Option<&Path>) -> Result<Self> {
-        let connection = path.map_or_else(Connection::open_in_memory, Connection::open)?;
+        let connection = path.map_or_else(Connection::open_in_memory, open_derived)?;
         connection.execute_batch("PRAGMA temp_store = MEMORY").map(|()| Self(connection))
     }
 

@@ -1,10 +1,11 @@
 //! Converts items and queries to the text that FTS5 tokenizes.
 //!
 //! Its tokenizer splits only at spaces and punctuation. In a script without spaces each character therefore becomes a
-//! token, and a query's word becomes a phrase of them.
+//! token, and a query's word becomes a phrase of them. Its tables end at Unicode 6.1, and it takes every later character
+//! for a letter without case, so separators and case are converted here.
 
 use serde_json::Value;
-use unicode_normalization::UnicodeNormalization;
+use unicode_normalization::{UnicodeNormalization, char::is_combining_mark};
 
 /// A shorter word matches only itself.
 const MIN_PREFIX_CHARACTERS: usize = 3;
@@ -25,13 +26,21 @@ pub(super) fn append_text(output: &mut String, text: &str) {
     if text.is_ascii() {
         output.push_str(text);
     } else {
-        for character in text.nfkc() {
+        for character in text.nfkc().flat_map(char::to_lowercase) {
             match character {
-                'ß' | 'ẞ' => output.push_str("ss"),
+                'ß' => output.push_str("ss"),
+                // These letters have no decomposition into a base and an accent.
+                'đ' => output.push('d'),
+                'ı' => output.push('i'),
+                'ł' => output.push('l'),
+                'ø' => output.push('o'),
+                // A soft hyphen is inside a word.
+                '\u{ad}' => {}
                 // A variation selector or a keycap is a mark, and would join the word that follows an emoji.
-                '\u{fe00}'..='\u{fe0f}' | '\u{20e3}' => output.push(' '),
+                '\u{fe00}'..='\u{fe0f}' | '\u{e0100}'..='\u{e01ef}' | '\u{20e3}' => output.push(' '),
                 _ if is_unspaced(character) => output.extend([' ', character, ' ']),
-                _ => output.push(character),
+                _ if character.is_alphanumeric() || is_combining_mark(character) => output.push(character),
+                _ => output.push(' '),
             }
         }
     }

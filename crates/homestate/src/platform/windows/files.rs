@@ -14,24 +14,21 @@ use std::{
     time::SystemTime,
 };
 
-use windows_sys::{
-    Win32::{
-        Foundation::{
-            ERROR_CRC, ERROR_FILE_NOT_FOUND, ERROR_IO_DEVICE, ERROR_READ_FAULT, ERROR_SECTOR_NOT_FOUND, LocalFree,
-        },
-        Security::{
-            Authorization::{ConvertStringSecurityDescriptorToSecurityDescriptorW, SDDL_REVISION_1},
-            SECURITY_ATTRIBUTES,
-        },
-        Storage::FileSystem::{
-            BY_HANDLE_FILE_INFORMATION, CreateDirectoryW, FILE_FLAG_BACKUP_SEMANTICS, GetDiskFreeSpaceExW,
-            GetFileInformationByHandle,
-        },
+use windows_sys::Win32::{
+    Foundation::{
+        ERROR_CRC, ERROR_FILE_NOT_FOUND, ERROR_IO_DEVICE, ERROR_READ_FAULT, ERROR_SECTOR_NOT_FOUND, LocalFree,
     },
-    core::w,
+    Security::{
+        Authorization::{ConvertStringSecurityDescriptorToSecurityDescriptorW, SDDL_REVISION_1},
+        SECURITY_ATTRIBUTES,
+    },
+    Storage::FileSystem::{
+        BY_HANDLE_FILE_INFORMATION, CreateDirectoryW, FILE_FLAG_BACKUP_SEMANTICS, GetDiskFreeSpaceExW,
+        GetFileInformationByHandle,
+    },
 };
 
-use super::check_result;
+use super::{check_result, user::read_user_sid};
 
 /// It keeps the WAL index in the file `store.sqlite-shm`.
 pub const SQLITE_VFS_NAME: &CStr = c"win32-longpath";
@@ -85,7 +82,7 @@ pub fn build_private_options() -> OpenOptions {
     options
 }
 
-/// Also creates the missing parents. Only their owner, the system and administrators can read them and their files.
+/// Also creates the missing parents. Only the user, the system and administrators can read them and their files.
 pub fn create_private_directory(path: &Path) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     if path.is_dir() {
@@ -93,11 +90,14 @@ pub fn create_private_directory(path: &Path) -> io::Result<()> {
     }
     path.parent().map_or(Ok(()), create_private_directory)?;
     let encoded_path = encode_path(&path)?;
+    // It names the user, because the owner of what an elevated process creates is the group of administrators.
+    let descriptor = format!("D:P(A;OICI;FA;;;{})(A;OICI;FA;;;SY)(A;OICI;FA;;;BA)\0", read_user_sid()?);
+    let descriptor = Vec::from_iter(descriptor.encode_utf16());
     let mut attributes = SECURITY_ATTRIBUTES { nLength: size_of::<SECURITY_ATTRIBUTES>() as u32, ..Default::default() };
     // SAFETY: both strings end with a zero, and the descriptor is freed after its only use.
     let result = unsafe {
         check_result(ConvertStringSecurityDescriptorToSecurityDescriptorW(
-            w!("D:P(A;OICI;FA;;;OW)(A;OICI;FA;;;SY)(A;OICI;FA;;;BA)"),
+            descriptor.as_ptr(),
             SDDL_REVISION_1,
             &mut attributes.lpSecurityDescriptor,
             null_mut(),

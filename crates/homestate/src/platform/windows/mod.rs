@@ -3,6 +3,7 @@
 pub mod clock;
 pub mod files;
 pub mod lock_file;
+mod user;
 
 use std::io;
 

@@ -80,6 +80,8 @@ pub struct OutcomeChecker {
     /// The devices whose removal was requested.
     pub removed_devices: BTreeSet<DeviceId>,
     actions: BTreeMap<ActionId, TrackedAction>,
+    /// By request id: whether each submission so far has overtaken writes of its device.
+    has_only_overtaken: BTreeMap<String, bool>,
 }
 
 impl OutcomeChecker {
@@ -207,6 +209,21 @@ impl OutcomeChecker {
         Ok(!has_gate_content)
     }
 
+    /// Call it when a device sends `submission` to the gate.
+    pub fn record_send(&mut self, submission: &contract::Submission, is_overtaking: bool) -> Result<()> {
+        let contract::Submission { request_id, writes, extension, idempotency_key, .. } = submission;
+        let is_independent = writes.is_empty()
+            && extension.writes_on_success.is_empty()
+            && extension.relations.is_empty()
+            && idempotency_key.is_none();
+        ensure!(
+            is_independent || !is_overtaking,
+            "action {request_id} has overtaken writes, although it has writes, relations or an idempotency key"
+        );
+        *self.has_only_overtaken.entry(request_id.clone()).or_insert(true) &= is_overtaking;
+        Ok(())
+    }
+
     pub fn record_cancellation(&mut self, id: ActionId) {
         self.actions.entry(id).and_modify(|action| action.is_cancelled = true);
     }
@@ -317,6 +334,10 @@ impl OutcomeChecker {
     /// Checks the decision of an action that was held.
     pub fn check_decision(&mut self, status: &ActionStatus) -> Result<()> {
         self.record_write_versions(status);
+        ensure!(
+            status.reason != Some(Reason::OverBudget) || self.has_only_overtaken.get(&status.request_id) != Some(&true),
+            "an action that has overtaken its device's writes, and any release among them, was refused: {status:?}"
+        );
         let action = self.actions.get_mut(&parse_action_id(&status.request_id)).context("no device submitted it")?;
         action.has_group_failure |= (status.reason, status.decided_at_ms) == (Some(Reason::GroupFailed), None);
         let is_early = status.decided_at_ms < action.not_before_ms;

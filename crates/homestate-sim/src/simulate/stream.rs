@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, hash::Hasher as _};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use homestate_core::{
     contract,
     request::Request,
@@ -36,6 +36,15 @@ impl Stream {
     pub fn send_message(&mut self, message: &Message, context: &mut StepContext<'_>) -> Result<()> {
         let bytes = postcard::to_stdvec(message)?;
         context.history.trace.write(&bytes);
+        if let Some((Request::Contract(contract::Request::Submit { submission, attempt, .. }), _)) =
+            message.get_request()
+        {
+            let is_overtaking = attempt.overtaking_cursor.is_some();
+            context.history.outcomes.record_send(submission, is_overtaking)?;
+            if is_overtaking {
+                context.history.count_event("message.overtaking_submission");
+            }
+        }
         match message {
             Message::Packed(_) => context.history.count_event("message.packed"),
             Message::Staged(_) => context.history.count_event("message.staged"),
@@ -46,20 +55,6 @@ impl Stream {
             Message::RequiredPart(_) => context.history.count_event("message.required_part"),
             Message::Welcome(welcome) if welcome.is_backlog_shared => {
                 context.history.count_event("message.shared_backlog")
-            }
-            Message::Request {
-                request: Request::Contract(contract::Request::Submit { submission, attempt, .. }),
-                ..
-            } if attempt.overtaking_cursor.is_some() => {
-                ensure!(
-                    submission.writes.is_empty()
-                        && submission.extension.writes_on_success.is_empty()
-                        && submission.extension.relations.is_empty()
-                        && submission.idempotency_key.is_none(),
-                    "action {} has overtaken writes, although it has writes, relations or an idempotency key",
-                    submission.request_id
-                );
-                context.history.count_event("message.overtaking_submission");
             }
             Message::Pong { id: 0, head: 1.. } => context.history.count_event("message.upload_pause"),
             Message::FrameProgress => context.history.count_event("message.frame_progress"),

@@ -141,24 +141,26 @@ Only the end-to-end tests run the server's wake-up queue. The simulator runs the
 | 2330000026, 2330002114 | Damage destroyed a refused dependency, and the workload never submitted it again | It does |
 | 2340000843 | Damage and a cloud restore destroyed both copies of a success write, and the repair's report named its key | The simulator exempts only the keys that a report names |
 | 2340000672 | The `--links` scenario sent 40,313 bytes against a bound of 40,016 | The limit of 1 KiB of reads in a trail |
-| 2340001384 | After an override a dependency's writes were applied again, and then the originals returned. The merged record names one set, so the other made the dependent `stale_read` | The writes that any live version of the record names are ignored. The fix is partial, see below |
+| 2340001384 | After an override a dependency's writes were applied again, and then the originals returned. The merged record names one set, so the other made the dependent `stale_read` | The writes that any live version of the record names are ignored. That fix was partial, see below |
 | 2340003493 | The submitter crashed in an effect that it knew only from the reply, and wrote the record without the `writes_on_success`. A restore lost them, and another device's report of success came before the submitter's | The submitter applies them if they have no receipt |
 | 2340002792 | A forgotten schedule was approved and committed after the simulator had passed the expiry of orphaned effects, so it ended without an outcome | The simulator's drain waits until the gate holds no schedule. Its clock step had counted the held schedule as an orphan, but a schedule expires later than the step reaches. The product ends such effects as `not_run` at their expiry |
 | 776349, default kinds | A removed device's version had both an untrusted outcome and `contested`. The authority reverted the outcome and kept the flag, but dropped the writes that had caused it, so `changes` was empty | The reverted record keeps those writes |
 
-## Open defects
+## Reapplied writes in sequences
 
-Both need a restore that has lost a commit's `writes`, which the authority then applies again with new versions. Neither loses data.
+Both defects needed a restore that had lost a commit's `writes`, which the authority then applies again with new versions.
 
-| Defect | Cause | What a fix needs |
-|---|---|---|
-| A needless `stale_read` of a dependent, as in seed 2340001384 | After an override both the new versions and the originals may be live. `Commit::writes` names one set, and the other is known only from a concurrent version of the record. The next write of the record, such as an outcome, supersedes that version | A record or relation that stores both sets, which changes the stored format and the merge |
-| A key in both `writes` and `writes_on_success` ends as a conflict of the two values | The success is applied before the restore hold ends, and supersedes only the lost version. `apply_reported_writes` then adds a concurrent one. In `submitter_applies_the_success_writes_that_a_restore_lost_before_another_devices_report`, `trip` ends as `flight pending` and `flight booked` | `ReportedWrites` must omit the keys that the success has replaced. `Commit::writes` then no longer has one version for each write |
+| Defect | Cause | Fix | Rejected |
+|---|---|---|---|
+| A needless `stale_read` of a dependent, as in seeds 2340001384 and 2440003697 | After an override both the new versions and the originals may be live, and `Commit::writes` names one set | The record's trailer keeps every earlier set, and a merge unites them. It costs one byte a record | Reading the record's concurrent versions, which was built: the next outcome supersedes them |
+| A key in both `writes` and `writes_on_success` ended as a conflict | The success had superseded only the lost version | The authority retires the reapplied write beside a live success, whichever arrives first | Omitting the key from the report: `Commit::writes` has one version for each write, and an offline success can follow the report |
 
-Three of the 300 seeds from 2350000000 fail with `--kinds family,device-restore,guard-restore,device-copy,device-damage`, at 80996a5b too.
+## Restored, copied and damaged stores
+
+Three of the 300 seeds from 2350000000 failed with `--kinds family,device-restore,guard-restore,device-copy,device-damage`, at 80996a5b too.
 Their causes come from reading the traces, and no experiment has confirmed them.
 
 | Seed | Violation | Probable cause |
 |---|---|---|
-| 2350000102 | A local commit is not `contested` by a concurrent put | The product. The store was restored with its guard, and damaged before it had synchronized. The repair lost one local record, probably the `lost-submission/` document from which `recover_watches` would have rebuilt the watch |
+| 2350000102 | A local commit is not `contested` by a concurrent put | The product. The store was restored with its guard, and damaged before it had synchronized. A test confirmed [another cause](simulator.md#all-features-together), which is fixed |
 | 2350000164, 2350000282 | A commit is `unverifiable`, although the history gives it no reads | The checker. The action has read its group's or sequence's key, which the history omits, and its store was repaired after the commit |

@@ -370,9 +370,48 @@ Release builds of ed0a69d8 with the narrowed checks of leaves, except for the 97
 |---|---|---|
 | 2450001740, 2440003114, 2440003212 | Product | Reverting a removed device's report kept `contested` and dropped its `changes`. Fixed by d4dc2aad |
 | 2440001926, 2440003538 | Product | A restore lost an erasure. A damaged store reported the erasure's record, and had lost its retirement of a value. The repeated request succeeded because of the record. It now [runs again](erasure.md). **Open:** without a repeated request the value stays |
-| 770976, default kinds, on 49ac77ad | Unknown, **open** | A commit is not `contested` by a concurrent put, after five cloud restores and repeated damage to both stores. 5,000 seeds from 2500000000 pass on that commit |
-| 2440003697 | Product, **open** | After an override the gate applied a dependency's write again, and the original returned and made the dependent `stale_read`. [Seed 2340001384](family.md) leaves that case |
-| 2440003651, 2440003812 | Unknown, **open** | After damage and a restore, a leaf's held action asks for its resubmission. Its repair reported lost writes and no lost local record, and the simulator requires a reported document |
+| 770976, default kinds, on 49ac77ad | Not traced | A commit is not `contested` by a concurrent put, after five cloud restores and repeated damage to both stores. It may be the repair's late search, below |
+| 2440003697 | Product | After an override the gate applied a dependency's write again, and the original returned and made the dependent `stale_read`. [Fixed](family.md#reapplied-writes-in-sequences) |
+| 2440003651, 2440003812 | Simulator | A held action asked for its resubmission, because damage had destroyed another action of its group. Only the second was traced |
+
+## All features together
+
+`--all-features` adds each of `leaves`, `family`, `scopes` and `erasure` to half of the seeds, and `ledger` to 30%. One seed in 7 has rounds
+of one step, one in 5 batches of one transaction, and one in 16 a second run with `policy`. It is a flag because a change of the default
+draw would give every recorded seed another scenario. A seed takes about 0.7 s of CPU on an overloaded machine.
+
+RESULTS
+
+| Seeds | At fault | Cause | Fix |
+|---|---|---|---|
+| About every second seed with rounds of one step, as 2610000001 | Product | A postponed outcome removed its index entry, found the round full by that write, and added the entry again, for ever. Real rounds are too large for that | The capacity is read before that write |
+| 2510005273, default kinds, on 1a6e2cde | Product | A second repair restarted the first one's search for unwatched commits, and watched every key for a commit whose watch had just ended | The search continues where it was |
+| 2350000102, as a test | Product | A store was restored without its guard and then damaged. The search began after the repair's download, which had the lost commit | After any loss it begins at the position that all devices have synchronized. The guess had been a lost document |
+| 2610002574 | Product | A leaf's backup lacked a subscription, so its recovered watch saw no write | The commit is `unverifiable` |
+| 2610003930 | Product, from the fix of overtaking | The gate opened the wait of a `fresh_from` and returned the submission. Its expiry wrote a refusal without a trail | Such an action does not overtake |
+| 2610002950, 2610004833, 2610004911 | Simulator | A repair reported the loss of a dependency or of a group's action, and a restore had made the application forget it | The application cancels the actions that need it |
+| 2610004536 | Simulator | An action declared a read of flagged keys that the history omits | It declares none |
+| 2610000488 and others | Simulator, **looser** | After a gap, the old cluster sent a webhook whose commit it had archived | Its former uploads count, for that cluster alone |
+| 2610000659, 2610000907 and others | A limit, **looser** | A gap lost the key of a private scope, which no device had | That scope is not read |
+| 2610000392 | A limit, **looser** | An old cluster accepted a write that the new cluster's policy forbade | Only such a write need not be flagged |
+| 2610001770 | A limit, **looser** | After a gap and a waived report, the service's write preceded what it had read | `service_write_may_precede_what_it_has_read_only_…` bounds the exemption |
+| 5410524, with `--kinds restore-cycle,archive-gap,service,enrollment,fresh-from` | Simulator, **looser** | A gap waived the decisions that no store had received only in a household with leaves | It does in each |
+| 2610000192, 2610002441, 2610004104, 2610005435 | Not modelled | A gap lost a confirmed removal, or a write that only a waived store had | No seed draws `archive-gap` with `removal` or `override`. Each further case needed another exemption |
+
+### Overtaking
+
+The device decided alone whether an action may overtake, from its own policy and ledger. Forbidding it for `grant/` left every other
+grant, and a hold during which the policy changes. Now the gate returns an overtaking submission if its policy is newer than the device's
+cursor, if it would hold the action, or if the budget would refuse it. The device then sends it behind its writes. No message changed.
+
+| Planted bug | Kinds, with `--max-batch-bytes 1` | Failed seeds, from 0 |
+|---|---|---|
+| An action with only `writes_on_success` overtakes | `family` | 84 of 200 |
+| Neither the device nor the gate looks at the free pool | `refund` | 6 of 200 |
+| Only the device does not | `refund` | 0 of 200: the gate returns those |
+
+The simulator checks both rules at each submission. The history checker has them too, each with a planted history, but needs a replica that
+reads before the overtaken write arrives: it found the second bug in none of 400 seeds.
 
 ## Faults and checks of a seed
 

@@ -34,4 +34,4 @@ Debug builds, three nodes, and a proxy that limits the upload. One run each.
 | Bug | Fix |
 |---|---|
 | `action submit` waited for the import that its action had overtaken, until its timeout | The decision of an action without writes ends the wait. An effect's outcome still waits for the upload, up to 5 s |
-| An action overtook its device's delete of a grant that only the gate's newer policy named | No action overtakes a write under `grant/`. It remains possible for a grant outside that prefix |
+| An action overtook its device's delete of a grant that only the gate's newer policy named | No action overtakes a write under `grant/`. [The gate's check](../simulator.md#overtaking) has replaced that rule |

@@ -137,20 +137,21 @@ fn is_over_budget(household: &Household, transaction: &Transaction) -> bool {
         && matches!(decision, Some((_, ActionState::Refused(RefusalReason::OverBudget))))
 }
 
+fn has_waived_report(household: &Household, restore_ns: u64) -> bool {
+    household.events.iter().any(|event| {
+        matches!(event.operation, Operation::ReportWaived { .. })
+            && (event.start_ns..=event.end_ns).contains(&restore_ns)
+    })
+}
+
 /// Reports whether the cloud service made `read` in a part of the log that a gap has lost, and `transaction` may have
 /// followed a hold that ended without a report. The cloud then lacks what only that store had of the read's past.
 pub fn has_lost_read(household: &Household, transaction: &Transaction, read: usize) -> bool {
-    let is_waived = |restore_ns: u64| {
-        household.events.iter().any(|event| {
-            matches!(event.operation, Operation::ReportWaived { .. })
-                && (event.start_ns..=event.end_ns).contains(&restore_ns)
-        })
-    };
     transaction.client == Replica::Cloud
         && household.iter_gaps().any(|[backup_ns, restore_ns]| {
             (backup_ns..restore_ns).contains(&household.reads[read].end_ns)
                 && restore_ns < transaction.end_ns
-                && is_waived(restore_ns)
+                && has_waived_report(household, restore_ns)
         })
 }
 
@@ -430,7 +431,8 @@ impl Derivation<'_> {
     }
 
     /// Returns what any replica that is neither `excluded` nor ever retired holds now, and what its clients saved before
-    /// `time_ns`. What the cloud service saved during a gap counts only if a replica holds it, or in the final state.
+    /// `time_ns`. What the cloud service saved during a gap counts only if a replica holds it, or in the final state
+    /// unless a store that had it may have lost it before its report.
     fn find_surviving(&self, time_ns: u64, excluded: &[Replica]) -> Clock {
         let (household, mut surviving) = (self.household, Clock::default());
         let is_included = |replica| !household.is_retired(replica) && !excluded.contains(&replica);
@@ -438,7 +440,9 @@ impl Derivation<'_> {
             surviving.merge(clock);
         }
         let gaps_ns =
-            Vec::from_iter(household.iter_gaps().filter(|[_, end_ns]| *end_ns <= time_ns && time_ns != NEVER));
+            Vec::from_iter(household.iter_gaps().filter(|[_, end_ns]| {
+                *end_ns <= time_ns && (time_ns != NEVER || has_waived_report(household, *end_ns))
+            }));
         let is_lost_by_gap = |transaction: &Transaction| {
             transaction.client == Replica::Cloud
                 && gaps_ns.iter().any(|[start_ns, end_ns]| (start_ns..end_ns).contains(&&transaction.end_ns))

@@ -108,3 +108,24 @@ fn service_write_may_precede_what_it_has_read_only_after_a_gap_and_a_waiver() {
     };
     assert_eq!([run(true, true), run(true, false), run(false, true)], [vec![], vec![P2], vec![P2]]);
 }
+
+#[test]
+fn final_state_may_lack_a_service_write_only_after_a_gap_and_a_waiver() {
+    let run = |has_gap: bool, has_waiver: bool, is_received: bool| {
+        let mut scenario = Scenario::new();
+        let backup_ns = scenario.advance_time();
+        put_from_service(&mut scenario, "rule/a", true);
+        scenario.sync(&[PHONE][..usize::from(is_received)]);
+        let restore_ns = scenario.restore_cloud(backup_ns);
+        if has_waiver {
+            scenario.writer.record(restore_ns, restore_ns + 1, Operation::ReportWaived { device: WATCH });
+        }
+        if has_gap {
+            scenario.record(Operation::ArchiveGap);
+        }
+        scenario.record_final_states(&[PHONE], &[]);
+        scenario.check()
+    };
+    assert_eq!(run(true, true, false), []);
+    assert_eq!([run(true, false, false), run(false, true, false), run(true, true, true)], [[P1]; 3]);
+}

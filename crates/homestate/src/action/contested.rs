@@ -66,8 +66,8 @@ pub(super) struct Watches {
     had_several_stores: bool,
     /// The cursor at the load, until the first step has compared the store with its guard.
     loaded_position: Option<Position>,
-    /// [`super::report::has_lost_data`] at the load.
-    has_lost_data: bool,
+    /// [`super::report::read_data_loss`] at the load.
+    data_loss: Option<bool>,
     erased: Contested,
     refusals: Refusals,
     retention: Retention,
@@ -92,7 +92,7 @@ impl Watches {
             new_gated_watches: Vec::new(),
             had_several_stores: false,
             loaded_position: Some(head),
-            has_lost_data: super::report::has_lost_data(transaction)?,
+            data_loss: super::report::read_data_loss(transaction)?,
             erased: Contested::new(),
             refusals: Refusals::load(transaction)?,
             retention: Retention::default(),

@@ -30,20 +30,20 @@ impl Reporter {
             return Ok(None);
         };
         // A restored store has yet to merge the counters of its guard.
-        let is_incomplete = step.holder.is_restored || has_lost_data(step.transaction)?;
+        let is_incomplete = step.holder.is_restored || read_data_loss(step.transaction)? == Some(true);
         Ok((!is_incomplete && self.reported_id.replace(id) != Some(id))
             .then_some(restore::Request::Report { id, holder }))
     }
 }
 
-/// Reports whether the store has lost data, to damage or to a restore, that no sync has replaced.
-pub(super) fn has_lost_data(transaction: &StoreTransaction<'_>) -> Result<bool> {
-    Ok(transaction.read_document(DATA_LOSS_DOCUMENT)? == Some(true))
+/// Returns `Some(false)` from a repair that has lost nothing, of a store that was not restored, until the next sync.
+pub(super) fn read_data_loss(transaction: &StoreTransaction<'_>) -> Result<Option<bool>> {
+    transaction.read_document(DATA_LOSS_DOCUMENT)
 }
 
 /// Call it once after a repair, which puts the store behind its guard even if it has lost nothing.
 pub(super) fn record_salvage(transaction: &StoreTransaction<'_>, has_loss: bool) -> Result<()> {
-    transaction.write_document(DATA_LOSS_DOCUMENT, &(has_loss || has_lost_data(transaction)?))
+    transaction.write_document(DATA_LOSS_DOCUMENT, &(has_loss || read_data_loss(transaction)? == Some(true)))
 }
 
 pub(super) fn record_data_loss(transaction: &StoreTransaction<'_>) -> Result<()> {

@@ -83,13 +83,16 @@ impl Watches {
         let position = self.loaded_position.take().filter(|_| holder.is_restored || holder.is_salvaged);
         let Some(mut position) = position else { return Ok(()) };
         let losses = read_losses(transaction)?;
+        if self.data_loss == Some(false) && losses.is_empty() {
+            return Ok(());
+        }
         if holder.is_salvaged
             && (losses.is_incomplete || losses.records.iter().any(|name| name.starts_with(ACTOR_PREFIX)))
         {
             recover_own_actors(transaction, 0)?;
         }
         // The repair's download has moved the cursor beyond the commits that the damage, or a restore before it, has lost.
-        if holder.is_salvaged && (self.has_lost_data || !losses.is_empty()) {
+        if holder.is_salvaged {
             let device = transaction.get_store().get_principal().device;
             position = get_synced_position(transaction, device)?;
         }

@@ -34,10 +34,12 @@ fn store_that_is_restored_without_its_guard_and_then_damaged_watches_its_lost_co
 }
 
 #[test]
-fn second_repair_does_not_resume_a_watch_that_has_ended() {
+fn repair_after_a_restore_does_not_resume_a_watch_that_has_ended() {
     let mut world = ArchivedWorld::new(World::create());
     world.authority.set_archive_progress(ArchiveProgress::Through(u64::MAX));
-    world.damage_device(PHONE, |_| {});
+    let backup = world.take_backup(PHONE);
+    assert_committed(&world.submit(PHONE, Action::new("lost", "timer")));
+    world.reopen_device(PHONE, Some(&backup));
     (0..2).for_each(|_| world.sync(PHONE));
     world.get_store(LAPTOP).put("unrelated", "concurrent").unwrap();
     let action = build_reading_action(&world, "book");
@@ -47,11 +49,28 @@ fn second_repair_does_not_resume_a_watch_that_has_ended() {
         Action { reads: vec![world.get_store(LAPTOP).get("other").unwrap().token], ..Action::new("ask", "book") };
     assert_committed(&world.submit_and_sync(LAPTOP, action));
     world.sync(PHONE);
-    world.damage_device(PHONE, |_| {});
+    damage_text(&mut world, PHONE, "own-actor/");
     // The laptop's watch asks for the positions of all devices, which end the phone's watch too.
     world.advance_time(8 * DAY_MS);
     [LAPTOP, WATCH, LAPTOP, PHONE, PHONE].into_iter().for_each(|index| world.sync(index));
     assert_eq!(world.get_status(PHONE, "trip").contested_cause, None);
+}
+
+#[test]
+fn repair_without_a_loss_does_not_resume_an_ended_watch_whose_record_changes() {
+    let mut world = ArchivedWorld::new(World::create());
+    world.authority.set_archive_progress(ArchiveProgress::Through(u64::MAX));
+    let action = build_reading_action(&world, "book");
+    assert_committed(&world.submit_and_sync(PHONE, action));
+    world.advance_time(8 * DAY_MS);
+    [PHONE, LAPTOP, WATCH, LAPTOP, PHONE].into_iter().for_each(|index| world.sync(index));
+    // The guard's entry with the reads expires.
+    world.advance_time(8 * DAY_MS);
+    world.get_store(PHONE).report_outcome("trip", Outcome::Succeeded.into()).unwrap();
+    world.damage_device(PHONE, |_| {});
+    (0..2).for_each(|_| world.sync(PHONE));
+    let watches = world.get_store(PHONE).read(|view| view.list_documents::<()>("action/watch/")).unwrap();
+    assert!(watches.is_empty(), "{watches:?}");
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -222,13 +222,13 @@ impl Household {
         Ok(())
     }
 
-    /// Cancels each held action that needs one which a repair has reported as lost. A restore has made the application
-    /// forget that one, or it would have submitted it again.
+    /// Cancels each held action that needs one which damage has destroyed, and which the application has not submitted
+    /// again: a restore has made it forget that one, or it was refused.
     pub(super) fn cancel_incomplete_actions(&mut self, index: usize) -> Result<()> {
         let (device, outcomes) = (&mut self.devices[index], &mut self.history.outcomes);
         for (id, request_id) in device.held.iter().filter(|_| device.damage_ns.is_none()) {
             let is_lost = |required: &history::ActionId| {
-                outcomes.has_destroyed_document(*required)
+                device.forgotten_actions.contains(required)
                     && device.store.get_action_status(&required.to_string()).is_err()
             };
             if self.family.required_actions.get(id).is_some_and(|required| required.iter().any(is_lost)) {

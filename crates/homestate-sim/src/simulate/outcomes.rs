@@ -186,10 +186,6 @@ impl OutcomeChecker {
         self.actions.entry(id).and_modify(|action| action.has_destroyed_document = true);
     }
 
-    pub fn has_destroyed_document(&self, id: ActionId) -> bool {
-        self.actions[&id].has_destroyed_document
-    }
-
     /// Returns whether `status` asks for content that the gate still lacks. Fails unless faults have lost both copies.
     pub fn needs_resubmission(
         &self,

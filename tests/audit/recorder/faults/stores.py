@@ -50,7 +50,8 @@ def record_loss_window(device: Device, fault: str, start: float, **fields: Any) 
 def create_snapshot(device: Device) -> Path:
     snapshot = device.directory.with_name(f"{device.name}-snapshot{device.epoch}")
     device.stop_store(signal.SIGTERM)
-    shutil.copytree(device.directory, snapshot)
+    # The supervisor of a running effect outlives its parent, and then removes its lock file.
+    shutil.copytree(device.directory, snapshot, ignore=shutil.ignore_patterns("handler-*.lock"))
     device.start_store()
     return snapshot
 
@@ -77,8 +78,9 @@ def restore_store(workload: Workload, device: Device, generator: Random) -> None
         if start:
             snapshot = create_snapshot(device)
             stop_time = diverge_store(device, generator)
-            shutil.rmtree(device.directory)
+            discarded = device.directory.rename(snapshot.with_suffix(".discarded"))
             snapshot.rename(device.directory)
+            shutil.rmtree(discarded, ignore_errors=True)
             resume_store(device, generator)
             device.require_sync("after its store was restored")
             record_loss_window(device, "restore_store", start, stop_time=stop_time, end=get_time())

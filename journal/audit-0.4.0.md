@@ -53,13 +53,29 @@ A restore without the archive may lose the service's writes and repeat webhooks,
 
 ## Runs with every feature
 
-@RUNS@
+At load averages of 80 to 240. R1 and R2 are release builds of 1a6e2cde and 6a23e3dd, and the others are development builds that have the fixes
+of D and E. Runs on R1 left out copied stores after the first. E was in every restore of a whole cluster on R1 and R2, and has had a check since seed 4.
+
+| Seed | Build | Topology | Households | Reads | Item writes | Actions | Effects | Faults | Restores | Findings |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | R1 | `three` | 6 | | | | | | | D; stopped |
+| 2 | R1 | `three` | 5 | 11,127 | 82,920 | 7,987 | 3,669 | 663 | 2 | E, seen in the counts of errors |
+| 3 | R1 | `regions` | 4 | 9,258 | 55,854 | 6,674 | 3,010 | 484 | 2 | None |
+| 4 | R1 | `three` | 3 | 1,614 | 10,457 | 1,200 | 583 | 151 | 2 | None; only restores without the archive and link and device faults |
+| 5 | R1 | `five` | 5 | 12,038 | 92,827 | 8,629 | 3,938 | 358 | 3 | E, F |
+| 6 | R1 | `three` | 4 | 8,532 | 56,194 | 6,173 | 2,647 | 554 | 6 | E; of the cluster's faults only restores |
+| 7 | R2 | `six` | 4 | 12,440 | 88,367 | 8,835 | 3,895 | 418 | 3 | E |
+| 8 | R2 | `three` | 4 | 13,012 | 234,758 | 8,961 | 3,672 | 482 | 2 | E, which also failed a join, so that a later hold awaited a device without a store; G |
+| 11 | b8bdce52 with the first fix of E | `regions` | 4 | 8,912 | 56,775 | 6,284 | 3,069 | 363 | 3 | None |
+
+A first run of seed 12 ended with an error of the recorder, which removed a store while a supervisor removed its lock file.
 
 | | Finding | Cause | Result |
 |---|---|---|---|
 | D | A group on a copied store never returned. Every later write on it, and every sync of its original, waited too | Each action of the group locked the holder index, and the second waited for the first's lock. Any store that had lost or replaced its guard was affected. The simulator's guards are in memory and have no lock | Fixed: `store_with_another_holder_submits_a_group` |
-| E | For about 8 s of each `cluster restore`, the service got 404 for existing households, and members 401 | The command forms an empty cluster first, which answered as such. After a failed restore that lasted until the next one | Fixed: such a cluster answers 503 until the restore is complete. `cluster_that_a_restore_forms_denies_no_household_until_that_is_complete` |
+| E | For about 8 s of each `cluster restore`, the service got 404 for existing households, members 401, and `join` "the invite is unknown" | The command forms an empty cluster first, which answered as such. After a failed restore that lasted until the next one | Fixed: such a cluster is unavailable until the restore is complete. `cluster_that_a_restore_forms_denies_no_household_until_that_is_complete` |
 | F | Two effects had no commit in the end | As finding C below: an override after both the cloud and the only store had lost the commits. Each had been answered as committed, and neither ran twice | The checks of effects and charges now allow the case that the check of decisions already did |
+| G | Nine actions committed before their `not_before`, by up to 1.9 s | A node was paused within a batch of events, and compared the packets that arrived during the pause with the time from before it. Cluster time stepped ahead by 0.9 times the pause, and took ten times as long to fall back. The simulator pauses a node only between steps | Fixed: the time is read after each packet is dequeued. `paused_node_does_not_advance_cluster_time` |
 
 After an explicit `cluster bootstrap`, the empty cluster still answers 404 until its restore starts, because nothing tells it from a new one.
 

@@ -2,10 +2,18 @@
 
 mod support;
 
-use std::time::Duration;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
-use homestate_consensus::{ClusterChange, CommittedEntry, Error, FaultInjection, NodeState, Priority, StateMachine};
+use homestate_consensus::{
+    Clock, ClusterChange, CommittedEntry, Error, FaultInjection, NodeState, Priority, StateMachine, SystemClock,
+};
 use support::{Cluster, SHARD_COUNT};
 
 #[tokio::test]
@@ -153,4 +161,41 @@ async fn single_node_serves_and_rejects_invalid_requests() {
     assert!(matches!(propose(0, term, b"").await, Err(Error::InvalidEntryLength { length: 0, .. })));
     handle.shut_down().await;
     assert_eq!(handle.read_barrier(0, term).await, Err(Error::Stopped));
+}
+
+/// Blocks its next `pause_count` callers after the reading, as a pause of the process at that instruction does.
+#[derive(Default)]
+struct PausingClock {
+    pause_count: AtomicUsize,
+}
+
+impl Clock for PausingClock {
+    fn get_wall_time_ms(&self) -> u64 {
+        let time_ms = SystemClock.get_wall_time_ms();
+        if self.pause_count.fetch_update(Ordering::SeqCst, Ordering::SeqCst, |count| count.checked_sub(1)).is_ok() {
+            std::thread::sleep(Duration::from_secs(1));
+        }
+        time_ms
+    }
+}
+
+#[tokio::test]
+async fn paused_node_does_not_advance_cluster_time() {
+    let (mut cluster, clock) = (Cluster::start(3), Arc::new(PausingClock::default()));
+    cluster.append_to_all_shards(10).await;
+    cluster.stop_node(1).await;
+    // The other threads receive packets during the pauses.
+    (cluster.clock, cluster.thread_count) = (clock.clone(), 4.try_into().unwrap());
+    cluster.start_node(1);
+    cluster.wait_until_converged().await;
+    clock.pause_count.store(6, Ordering::SeqCst);
+    while clock.pause_count.load(Ordering::SeqCst) > 0 {
+        cluster.append_to_all_shards(10).await;
+    }
+    cluster.wait_until_converged().await;
+    for node in 1..=3 {
+        let time_ms = cluster.get_handle(node).get_cluster_time_ms().unwrap();
+        let lead_ms = time_ms.saturating_sub(SystemClock.get_wall_time_ms());
+        assert!(lead_ms < 100, "the time of node {node} is {lead_ms} ms ahead of every clock");
+    }
 }

@@ -257,6 +257,9 @@ impl EventLoop {
                 self.submit_request(request, reply)
             }
             Event::Packet(from, packet) => {
+                // The packet's clocks are compared with this time. After a pause of the process within a batch, the
+                // batch's time would precede the packet, and cluster time would step ahead by that pause.
+                self.node.set_time(self.shared.get_time());
                 if packet.get_payload_bytes() > 0 {
                     self.cycle.record_append(from, packet.header.is_deferrable, now);
                 }

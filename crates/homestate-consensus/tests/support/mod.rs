@@ -3,13 +3,14 @@
 use std::{
     collections::BTreeMap,
     net::TcpListener,
+    num::NonZeroUsize,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use bytes::Bytes;
 use homestate_consensus::{
-    ClusterMap, ClusterStatus, Config, Consensus, NodeId, NodeInfo, Options, Priority, ShardId, SystemClock,
+    Clock, ClusterMap, ClusterStatus, Config, Consensus, NodeId, NodeInfo, Options, Priority, ShardId, SystemClock,
     memory::MemoryStateMachine,
 };
 use homestate_net::CertificateAuthority;
@@ -33,6 +34,9 @@ pub struct Cluster {
     machines: BTreeMap<NodeId, Machine>,
     /// The payload of each acknowledged entry, by shard and index.
     acknowledged: BTreeMap<(ShardId, u64), Bytes>,
+    /// A node gets these when it starts.
+    pub clock: Arc<dyn Clock>,
+    pub thread_count: NonZeroUsize,
 }
 
 fn create_machine(id: NodeId) -> (Machine, NodeInfo) {
@@ -68,6 +72,8 @@ impl Cluster {
             initial_map: ClusterMap::new(nodes, SHARD_COUNT, 3).unwrap(),
             machines: (1..).zip(machines).collect(),
             acknowledged: BTreeMap::new(),
+            clock: Arc::new(SystemClock),
+            thread_count: NonZeroUsize::MIN,
         };
         (1..=node_count).for_each(|node| cluster.start_node(node));
         cluster
@@ -91,9 +97,9 @@ impl Cluster {
             generation: 0,
             initial_map: self.initial_map.clone(),
             options: Options::default(),
-            clock: Arc::new(SystemClock),
+            clock: self.clock.clone(),
             faults: Default::default(),
-            executor: homestate_executor::Executor::start(std::num::NonZeroUsize::MIN, || ()).unwrap(),
+            executor: homestate_executor::Executor::start(self.thread_count, || ()).unwrap(),
         };
         machine.handle = Some(Consensus::start(config, Arc::new(machine.state_machine.clone())).unwrap());
     }

@@ -47,6 +47,22 @@ Two designs of the window failed:
 
 A fixed rate was not built: no one rate suits both a LAN and a shared link between regions.
 
+## The workloads
+
+One run each of 7c37291c with a new seed, on an idle 32-core VM. `storm` and `measure_revocation` ran alone, and the others beside each other on their own cores.
+`short-sessions` (scale 0.3) and `weeks-offline` (0.03, so three households) ran 75ecb704 on a machine with a load above 100. The checker had no finding. The figures are in `docs/performance.md`, and these need a note:
+
+| Workload | Result |
+|---|---|
+| `storm` | Reconnect p99 was 505 ms and held p99 564 ms, against 116 and 115 ms on 0.2.0. The medians were 10 and 6 ms, the runner's lag 0.9 ms and online gate p99 13 ms. **The cause is not found.** The returning devices' stores, which run at idle priority, are the suspect: `storm-failover` at a fifth of the size had 112 ms |
+| `region-loss` | Every criterion was met: 62, 995, 88, 803, 1,121 and 1,157 ms, in the file's order. The first is the new seed's luck, since a household still has [one round in flight](silent-nodes.md#the-gate-before-the-fault). A second would be evaluated on uncommitted state, and was not built |
+| `busy-households`, scale 0.25 | Void: its devices had two cores, and the runner lagged by 3.3 s. The longest held decision was 580 ms and the longest reconnect 710 ms |
+| `storm-waves` | 606, 798, 900 and 640 completed a second, at 3.6, 3.6, 3.3 and 4.6 ms of server CPU each. Its devices had three cores, and lagged by 1 s |
+
+**What stands in the way at overload** is that a reconnect costs 1.4 times as much. The run had 19,129 failed dials and 2,747 relayed sessions. In a run beside compilers, the rounds for each
+handshake rose from 1.5 to between 2.5 and 4.9, presumably because shedding separates a household's devices, and the profile was flat. Not tried: a longer backoff after a shed handshake, and
+admitting a household's devices together, which the `ClientHello` does not identify.
+
 ## On real machines
 
 The simulation has no CPU, tunnel or devices, and the first cause needs about 72 servers to show. So the question for several machines is: **at the million's load on

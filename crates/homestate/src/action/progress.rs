@@ -460,7 +460,12 @@ pub(super) fn is_effect_startable(step: &mut Step<'_, '_>, entry: &Entry) -> Res
     }
     let Some(group) = entry.submission.get_group() else { return Ok(true) };
     let id = entry.get_action_id(step.principal.device);
-    Ok(contract::check_earlier_effects(step.transaction, &id, group)? == Readiness::Ready)
+    Ok(match contract::check_earlier_effects(step.transaction, &id, group)? {
+        Readiness::Ready => true,
+        Readiness::Waiting => false,
+        // The gate answers with `not_run`. It cannot end the effect by itself if a restore has lost the group's relations.
+        Readiness::Failed(_) => commit.is_some_and(|commit| commit.process.is_none()),
+    })
 }
 
 /// Starts the effect if the permit is granted and still valid, and the handler has capacity. Otherwise it is requested again.

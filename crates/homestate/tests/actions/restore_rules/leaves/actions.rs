@@ -100,6 +100,24 @@ fn a_restored_leaf_cannot_verify_a_commit_whose_reads_its_backup_does_not_subscr
 }
 
 #[test]
+fn a_failure_ends_the_later_effects_of_a_group_that_a_leaf_reports_after_an_override() {
+    let mut world = create_world();
+    world.effect_outcome = None;
+    let backup = world.log.clone();
+    let actions = ["flight", "hotel"].map(|name| Action { executor: Executor::Device, ..Action::new(name, "book") });
+    let group = homestate::action::ActionGroup { group_id: "trip".into(), actions: actions.into() };
+    world.get_store(WATCH).submit_group(group).unwrap();
+    world.sync(WATCH);
+    world.restart_device(WATCH);
+    world.restore_snapshot(backup);
+    world.send_as_operator(Request::Restore(restore::Request::OverrideHold)).unwrap();
+    (0..2).for_each(|_| world.sync(WATCH));
+    world.get_store(WATCH).report_outcome("flight", Outcome::Failed.into()).unwrap();
+    (0..2).for_each(|_| world.sync(WATCH));
+    assert_eq!((world.get_status(WATCH, "hotel").outcome, world.effects.len()), (Some(Outcome::NotRun), 1));
+}
+
+#[test]
 fn a_leafs_old_records_become_summaries_and_it_receives_only_its_own() {
     for is_connected in [true, false] {
         let mut world = create_world();

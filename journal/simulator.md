@@ -387,12 +387,14 @@ draw would give every recorded seed another scenario. A seed takes about 0.7 s o
 | 2350000102, as a test | Product | A store was restored without its guard and then damaged. The search began after the repair's download, which had the lost commit | After any loss it begins at the position that all devices have synchronized. The guess had been a lost document |
 | 2610002574 | Product | A leaf's backup lacked a subscription, so its recovered watch saw no write | The commit is `unverifiable` |
 | 2620004249 | Product | A repair that had lost nothing searched too, and resumed an ended watch whose record had a pending write | It does not search |
+| 5420346, with `--kinds restore-cycle,archive-gap,service,leaves,family,device-restore,device-copy,old-cluster` | Product | A leaf reported a group's records after the hold, without the relations. After a failure, the next effect stayed pending and charged | Its device asks for the permit, and the gate ends it |
+| 5420062, with those kinds | A limit, **looser** | A gap lost a webhook's `writes_on_success`, and a leaf reported its outcome | Only a key whose write the gap lost is exempt |
 | 2610003930 | Product, from the fix of overtaking | The gate opened the wait of a `fresh_from` and returned the submission. Its expiry wrote a refusal without a trail | Such an action does not overtake |
 | 2610002950, 2610004833, 2610004911, 2620004067 | Simulator | A repair reported the loss of a dependency or of a group's action, which the application had forgotten in a restore or seen refused | The application cancels the actions that need it |
 | 2610004536 | Simulator | An action declared a read of flagged keys that the history omits | It declares none |
 | 2610000488 and others | Simulator, **looser** | After a gap, the old cluster sent a webhook whose commit it had archived | Its former uploads count, for that cluster alone |
 | 2610000659, 2610000907 and others | A limit, **looser** | A gap lost the key of a private scope, which no device had | That scope is not read |
-| 2610000392 | A limit, **looser** | An old cluster accepted a write that the new cluster's policy forbade | Only such a write need not be flagged |
+| 2610000392, 2630001336 | A limit, **looser** | An old cluster accepted a write that the new cluster's policy forbade, or whose author it did not know | Only such a write need not be flagged |
 | 2610001770 | A limit, **looser** | After a gap and a waived report, the service's write preceded what it had read | `service_write_may_precede_what_it_has_read_only_…` bounds the exemption |
 | 2620003383 | A limit, **looser** | A gap lost a write of the service, and the stores that had it were restored before their reports | `final_state_may_lack_a_service_write_only_…` bounds the exemption |
 | 5410524, with `--kinds restore-cycle,archive-gap,service,enrollment,fresh-from` | Simulator, **looser** | A gap waived the decisions that no store had received only in a household with leaves | It does in each |

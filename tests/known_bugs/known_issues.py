@@ -21,6 +21,7 @@ leak; **3** is any other broken promise. What no implementation can promise is i
 PAGE_FOOTER = """
 These have no script yet:
 
+- After a gap in the archive and an override, a [leaf's](../journal/leaves.md#open) overwrite can leave a conflict.
 - Some [simulated histories](../journal/simulator.md) fail for an unknown cause.
 """
 

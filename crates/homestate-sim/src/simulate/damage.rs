@@ -166,7 +166,7 @@ impl Household {
         let losses = device.store.get_losses()?;
         self.history.log(format_args!("the repair of {:?} lost {losses}", device.get_replica()));
         let mut versions = Vec::from_iter(losses.writes.iter().map(|write| convert_version(write.version)));
-        self.family.reported_lost_keys.extend(losses.writes.iter().filter_map(|write| write.key.clone()));
+        self.family.lost_keys.extend(losses.writes.iter().filter_map(|write| write.key.clone()));
         let unrecovered = LoggedWrites::list_unrecovered(cloud, self.id, &device.store)?;
         device.damage.record_repair(&device.store)?;
         let destroyed_actions = device.damage.destroyed_actions.list_without_writes(&losses).into_iter();

@@ -45,8 +45,8 @@ pub struct Family {
     have_orphans_expired: bool,
     /// The actions whose `not_before` has not come, each with the time of its submission.
     schedules: Vec<(history::ActionId, u64, Timestamp)>,
-    /// The keys of the writes that a repair has reported as lost.
-    pub reported_lost_keys: BTreeSet<String>,
+    /// The keys of the writes that a repair has reported as lost, or that a gap has lost with every full replica's copy.
+    pub lost_keys: BTreeSet<String>,
 }
 
 pub fn add_approval_rule(policy: &mut Policy) {
@@ -313,7 +313,7 @@ impl Household {
             let item = store.get(&build_success_key(id))?.item;
             let is_valid = match item.iter_values().next() {
                 Some(_) => self.history.outcomes.has_effect(id),
-                None => outcome != Some(Outcome::Succeeded) || self.family.reported_lost_keys.contains(&item.key),
+                None => outcome != Some(Outcome::Succeeded) || self.family.lost_keys.contains(&item.key),
             };
             ensure!(is_valid, "action {id} has the outcome {outcome:?}, and its writes_on_success left {item:?}");
             if outcome == Some(Outcome::Succeeded) {

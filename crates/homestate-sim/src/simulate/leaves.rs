@@ -136,6 +136,7 @@ impl Household {
                         return Ok(());
                     }
                     self.holds.lost_versions.insert(version);
+                    self.family.lost_keys.insert(key.to_owned());
                     let (key, version) = (key.to_owned(), convert_version(version));
                     self.history.count_event("archive.lost_write");
                     self.history.record(Operation::WriteLost { key, value, version });

@@ -118,15 +118,11 @@ impl Household {
         Ok(())
     }
 
-    /// Reports whether a replaced cluster that kept running has stored `write` unflagged, by a policy that allowed it.
+    /// Reports whether a replaced cluster that kept running has stored `write` unflagged. It may lack the policy, or the author's enrollment.
     fn was_accepted_by_old_cluster(&self, cloud: &mut Cloud, write: &SavedWrite) -> Result<bool> {
         for logs in cloud.lost_logs.values_mut().filter(|_| write.has_old_cluster) {
-            let log = logs.replaced.get_log(self.id);
-            let item = log.get_item(&write.key)?;
-            if !item.is_absent()
-                && !item.is_conflict()
-                && contract::get_policy(log)?.writers.len() <= write.prefix_index
-            {
+            let item = logs.replaced.get_log(self.id).get_item(&write.key)?;
+            if !item.is_absent() && !item.is_conflict() {
                 return Ok(true);
             }
         }

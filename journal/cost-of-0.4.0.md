@@ -18,7 +18,7 @@ on an otherwise idle 32-core AMD EPYC VM. Each commit used its own release build
 
 No two ranges overlap in the first five rows. The waits are under 2% of a run's 480 to 530 CPU seconds, and the first pair, which waited least, gives +26% and -17%.
 
-These runs were not profiled. The commits also differ in the server's threads and TLS, so the runs do not separate the features' cost from that of other changes.
+These runs were not profiled. [Later profiles](reconnect-accounting.md#where-040s-20-came-from) attribute the largest part of the reconnect's increase to heartbeats.
 [A reconnect](reconnect-accounting.md) and [a gate commit](gate-time.md) have profiles of earlier commits.
 
 ## Earlier comparisons

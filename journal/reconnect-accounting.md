@@ -1,7 +1,7 @@
 # Where a reconnect's CPU time goes
 
 The targets were under 3 ms of server CPU for a heavy reconnect, and under 3.8 ms with indexing and the archive. **Both are
-missed.** No part is above a seventh of the total, and each change below gains 1% or less of it.
+missed.** No part is above a seventh of the total, and no change below gains more than 4% of it.
 
 ## Method
 
@@ -48,7 +48,22 @@ The heavy limit is a prototype of the I/O alone, with one thread, one write of e
 Every node leads and follows, so "Where" is from the code. The threads of the WAL and of household files run alike on all three, and took
 1,045 µs of the first column. A small reconnect has 1.25 Raft entries, 3.8 requests, 7 writes to devices and, before the lazy cycle, 28 calls of `epoll_wait`.
 
-0.4.0's 13% over 0.3.0 was not isolated: no idle profile of 0.4.0 itself was taken.
+## Where 0.4.0's 20% came from
+
+Release builds of 984b730 and 1a6e2cde ran `storm-capacity.toml --scale 0.3` under `perf record --call-graph dwarf -e cpu-clock`, at a machine load of 40 to 85.
+A *unit* is a sampled µs per reconnect there, and about half a µs on an idle machine. The totals were 9,693 and 12,015 units. Validation, which did not
+change, took 388 and 397, so the profiles are comparable. Instructions were not counted: the largest cause is kernel time.
+
+| Cause | Units | Evidence |
+|---|---|---|
+| [Heartbeats to devices](silent-nodes.md) | 880 | A device stays connected for 16 s after its reconnect, and gets 8. In 7 idle seconds the executors took 749 units against 375 |
+| Events: derived, and stored by three replicas | 111, and about 200 for their files | Under `strace`, the shards' event segments were 204 of 410 file syncs and 63 of 243 new files |
+| The runner's reading of every node's metrics, each second | 180 | It is new in the runner, and no cost of the product |
+| The authors of stale keys | 125 | Each name scanned a key column again |
+| Not attributed | About 800 | 365 are the WAL's thread, whose code and bytes did not change, so that is probably the machine's load |
+
+**Wrong guess: the cause is on a reconnect's path.** Scope and leaf checks, audit records and TLS cost the same or nothing: ingestion took 590 and 573 units,
+and the record layer is the same code. The benchmark divides 20 s of CPU time by the reconnects of 5 s, so it also counts what idle connections cost.
 
 ## The same lookup, a second time
 
@@ -71,6 +86,29 @@ Figures "in a profile" are from a machine with a load of 35 to 100, where a heav
 | A short catch-up shares the write of the replies | 0.7 writes at most. Small: 4.84 and 6.98 ms against 4.90 and 6.86, so no CPU time | yes, for the packet |
 | The scrub reads 256 KiB of an index at once | One read in place of 32 | yes |
 | mimalloc, preloaded | Heavy: 9.62 against 7.72 ms with huge pages, and 11.65 against 10.90 without | no |
+| 16 households share the wakeup for their heartbeats | In 7 idle seconds, sending fell from 153 to 91 units. Wakeups fall from 30 to 3 a second, by calculation | yes |
+| [Surplus appends](#surplus-appends) | The WAL's threads: 15.5 to 16.1 switches against 12.2 to 13.0, and 691 to 752 µs against 627 to 714. The total is within the noise | yes |
+| The buffers of the WAL and of the tails are huge pages | Pinning them fell from 88 to 20 units, in part by the fewer writes above | yes |
+| A refusal's authors come from the gate's scan | 32 units to none for committed writes. Names from the round's own upload still take about 65 | yes |
+| Events use the values that validation has decompressed | None here. In `storm-steady`, whose uploads hold action records, it removes a decompression of 248 units in 17,591 | yes |
+| The cluster clock is not published after every WAL write | In the storm of [the leaves' comparison](#leaves), 423 of 22,738 units against 104 of 18,742 | yes |
+| [A device dials its leader again](#leaves) after a failed session | With leaves, 491 and 515 connections against 382. No CPU gain was resolved | yes |
+| `MADV_POPULATE_WRITE` before the copy into a new buffer | Faults and that call took 337 units against 255. Alone it had mapped 132 KB in 92 µs against 130, but most buffers are reused | no |
+| Thin link-time optimization | 6.16, 5.80, 6.41 ms against 6.47, 6.08, 5.83 | no |
+| Fat, with one codegen unit | Not timed: the build had not ended after 400 s on 32 cores, beside two others | as the profile `production` |
+
+The times in ms are from an idle 32-core VM, with two runs of `--scale 0.5` at once on 16 cores each. The commit "Try mapping a large buffer's pages in one call" has that trial.
+
+**The regression is reduced and not removed.** In that arrangement, alternately, 0.3.0 took 5.67, 5.59, 5.74, 5.83, 5.18 and 5.17 ms. With the first five of these changes and
+the losing `madvise`, 0.4.0 took 6.47, 6.15, 6.08, 6.17, 5.83 and 6.28 ms, which is 9% more by the medians. 1a6e2cde did not run there, so the gain from 20% compares two VMs.
+`storm-steady` and `storm-small` were not timed.
+
+## Surplus appends
+
+A bulk entry was synced three times at once, although two syncs commit it. The leader now marks the append to one follower as surplus, and that follower
+writes it with its next WAL write or at its next tick. [An earlier trial](reconnect-cost.md#switches-each-alone) delayed the append itself, which put up to 1 MiB ahead
+of a gate entry and left the follower's log behind at a failover. Here at most `max_bulk_bytes` wait, in the follower's memory. If the other follower stalls,
+one bulk entry of each shard is late by up to a tick. Without a fault none is: in `storm.toml` at scale 0.04 a round took 4.7 ms against 4.9, once, on a loaded machine. Small entries are never surplus, because the faster of two followers shortens the gate's tail.
 
 ## What stands in the way
 
@@ -84,6 +122,14 @@ Figures "in a profile" are from a machine with a load of 35 to 100, where a heav
 
 All five would leave about 4.3 ms. The rest is TCP, syncs and wakeups, and about 1.9 ms of user code in which no function is above 1%.
 Downloads were already served from stored bytes, and a batch was already validated once.
+
+| Also not built | Units of 12,015 | Why not |
+|---|---|---|
+| Fewer heartbeats, to devices and between nodes | About 1,800 | They are the promised detection of a silent node, in 4 s and in 350 ms. A real storm divides them by more reconnects |
+| A heap of huge pages | 330 | A new 132 KB took 13 µs against 130 where the host had backed the memory. Where it had not, three trials lost more than that |
+| Bulk entries wait for a shared slot of 20 ms | [5%](reconnect-cost.md#switches-each-alone), before surplus appends | It adds 10 ms to every reconnect of a node that is mostly idle |
+| The leader ships each record's summary | 90 | A second source for stored bytes |
+| `Welcome` and the replies share the writes that follow them | 100 | Each would wait for a commit or a cold read |
 
 ## Cold households
 
@@ -119,3 +165,17 @@ not at all while its household writes several times a second.
 So leaves cost 25% more, and cost 43 to 53% more before. **The target of 10% is missed.** By the earlier profile, the rest is the flushes that leaves themselves wait for, and one
 report to each full replica after a push. A node flushes at most 40 times a second, so the first part shrinks with its load. A peer serves a leaf only
 if its whole log is known to be archived, so the reports cannot be much rarer.
+
+Three later pairs had 120 households on three servers, with 360 returning devices in 25 s, `--archive directory`, and a machine load above 100. The first and third were profiled.
+
+| ms per reconnect | Without leaves | With leaves | Connections |
+|---|---|---|---|
+| First pair | 26.8 | 33.6 | 365, 515 |
+| Second pair | 16.0 | 20.2 | 364, 491 |
+| With the fix below. The run with leaves had 18 elections | 22.7 | 28.8 | 366, 382 |
+
+In the first pair the archive's threads were 2,340 of 5,500 additional units, and relays and handshakes about 1,600. **Every leaf was relayed.** After one failed session a device dials
+its leader last. The relay's hint then marked that leader as unreachable, until a move after 20 s in the foreground, so a device with short sessions never returned to it.
+That applied to any device, and is fixed: in a run of 13 households, none of 40 sessions was relayed, against 8 of 40. Why each leaf has a failed session in the runner's setup was not traced.
+
+The flushes remain. Each writes two objects with two syncs each, and asks its shards for a read barrier. Fewer would delay a leaf's decisions and pushes, so **the target is still missed.**

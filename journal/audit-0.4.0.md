@@ -67,6 +67,8 @@ of D and E. Runs on R1 left out copied stores after the first. E was in every re
 | 7 | R2 | `six` | 4 | 12,440 | 88,367 | 8,835 | 3,895 | 418 | 3 | E |
 | 8 | R2 | `three` | 4 | 13,012 | 234,758 | 8,961 | 3,672 | 482 | 2 | E, which also failed a join, so that a later hold awaited a device without a store; G |
 | 11 | b8bdce52 with the first fix of E | `regions` | 4 | 8,912 | 56,775 | 6,284 | 3,069 | 363 | 3 | None |
+| 12 | 1ed269a4 with the fix of E | `five` | 4 | 8,370 | 62,420 | 6,079 | 3,068 | 363 | 3 | H |
+| 13 | 1ed269a4 with the fix of E | `regions` | 4 | 13,114 | 90,056 | 9,372 | 4,359 | 388 | 3 | None |
 
 A first run of seed 12 ended with an error of the recorder, which removed a store while a supervisor removed its lock file.
 
@@ -76,6 +78,7 @@ A first run of seed 12 ended with an error of the recorder, which removed a stor
 | E | For about 8 s of each `cluster restore`, the service got 404 for existing households, members 401, and `join` "the invite is unknown" | The command forms an empty cluster first, which answered as such. After a failed restore that lasted until the next one | Fixed: such a cluster is unavailable until the restore is complete. `cluster_that_a_restore_forms_denies_no_household_until_that_is_complete` |
 | F | Two effects had no commit in the end | As finding C below: an override after both the cloud and the only store had lost the commits. Each had been answered as committed, and neither ran twice | The checks of effects and charges now allow the case that the check of decisions already did |
 | G | Nine actions committed before their `not_before`, by up to 1.9 s | A node was paused within a batch of events, and compared the packets that arrived during the pause with the time from before it. Cluster time stepped ahead by 0.9 times the pause, and took ten times as long to fall back. The simulator pauses a node only between steps | Fixed: the time is read after each packet is dequeued. `paused_node_does_not_advance_cluster_time` |
+| H | An acknowledged write was lost, and an effect had no commit | The cloud lost both while its archive was unreachable, and their only store was truncated at the same time. The repair reported an incomplete loss, and the hold was overridden | The checker had started the store's loss window at a sync that the restore lost too. It now starts with the cloud's, only if the two overlap, and the loss must still be reported |
 
 After an explicit `cluster bootstrap`, the empty cluster still answers 404 until its restore starts, because nothing tells it from a new one.
 

@@ -98,8 +98,12 @@ def check_damage_is_reported(history: History) -> Violations:
             and not write["is_durable"]
             and not registers.may_be_superseded(key, value)
         ):
-            window = history.find_loss_window(write["replica"], write["start"], write["end"])
-            if window and window["fault"] == "damage_store" and not is_loss_reported(history, write, window):
+            window = history.find_loss_window(write["replica"], write["start"], write["end"], "damage_store")
+            if (
+                window
+                and not history.may_lose_write(write, "restore_store", "remove_device")
+                and not is_loss_reported(history, write, window)
+            ):
                 yield f"no report names the loss of {key}={value} by {describe_event(write)} in {window}"
 
 

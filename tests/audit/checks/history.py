@@ -27,6 +27,7 @@ def summarize_status(status: Json | None) -> tuple[object, ...] | None:
 class History:
     def __init__(self, events: list[Event]) -> None:
         self.events = group_events(events, "type")
+        self.loss_windows = list(map(self.extend_loss_window, self.events["loss_window"]))
         self.finals = {event["replica"]: event for event in self.events["final"]}
         self.has_final_state = bool(self.events["node_files"])
         self.submissions = {event["action"]["request_id"]: event for event in self.events["submission"]}
@@ -35,6 +36,15 @@ class History:
             group_events(self.events[name], "request_id")
             for name in ("decision", "effect", "report", "refund", "answer")
         )
+
+    def extend_loss_window(self, window: Event) -> Event:
+        """A store's window starts at a sync. If a concurrent restore has lost that sync, the cloud's start applies."""
+        restores = self.events["restore"]
+        if any(window["end"] >= restore["start"] and window["start"] <= restore["end"] for restore in restores):
+            for other in self.events["loss_window"] if window["fault"] in ("restore_store", "damage_store") else []:
+                if other["replica"] == CLOUD and other["start"] <= window["start"] <= other["end"]:
+                    return window | {"start": other["start"]}
+        return window
 
     @cached_property
     def owner_final(self) -> Event:
@@ -79,7 +89,7 @@ class History:
 
     def find_loss_window(self, replica: str | None, start: float, end: float, fault: str | None = None) -> Event | None:
         """Returns a loss window of `replica`, or of any device if that is None, which overlaps the interval."""
-        for window in self.events["loss_window"]:
+        for window in self.loss_windows:
             is_selected = window["replica"] == replica if replica else window["replica"] != CLOUD
             if is_selected and start <= window["end"] and end >= window["start"] and fault in (None, window["fault"]):
                 return window
@@ -107,17 +117,21 @@ class History:
 
     def is_commit_waived(self, request_id: str) -> bool:
         decision = self.find_first_decision(request_id, "committed")
-        return decision is not None and self.is_decision_waived(decision)
+        if not decision:
+            return False
+        # The submitter's first answer may be a later one from its guard, so the effect dates the commit too.
+        times = [effect["time"] for effect in self.effects[request_id]]
+        return any(map(self.is_decision_waived, [decision, *(decision | {"start": t, "end": t} for t in times)]))
 
-    def may_lose_write(self, event: Event) -> bool:
-        """Returns whether a fault may have destroyed the only copy of what `event` wrote or read."""
+    def may_lose_write(self, event: Event, *faults: str) -> bool:
+        """Returns whether one of `faults`, by default any, may have destroyed the only copy of `event`'s data."""
         return any(
             window["replica"] == event["replica"]
-            and window["fault"] != "copy_store"
+            and (window["fault"] in faults if faults else window["fault"] != "copy_store")
             and not window.get("is_correctable")
             and event["end"] >= window["start"]
             and event["start"] <= window.get("stop_time", window["end"])
-            for window in self.events["loss_window"]
+            for window in self.loss_windows
         )
 
     def iterate_action_writes(self) -> Iterator[Event]:

@@ -14,7 +14,7 @@ use homestate::{
 };
 use homestate_check::history::Operation;
 use homestate_core::{
-    Error,
+    Error, HouseholdId,
     erasure::{self, Response},
     request::{self, Request},
     scope::{self, ScopeRecord},
@@ -242,7 +242,9 @@ impl Household {
     pub(super) fn check_erasures(&mut self, cloud: &mut Cloud) -> Result<()> {
         let Erasures { puts, erasures, .. } = std::mem::take(&mut self.history.erasures);
         let is_lossy = LOSSY_KINDS.iter().any(|kind| self.kinds.contains(*kind));
-        let confirmed = erasures.iter().filter(|erasure| erasure.end_ns.is_some());
+        // A gap can lose an erasure's record. The values that a store reports as retired then leave the files as deleted ones do.
+        let is_lost = |erasure: &Erasure| self.history.has_archive_gap && !has_record(cloud, self.id, &erasure.request);
+        let confirmed = erasures.iter().filter(|erasure| erasure.end_ns.is_some() && !is_lost(erasure));
         let prefixes = Vec::from_iter(confirmed.map(|erasure| erasure.name_prefix.clone()));
         // A put that a fault has lost may stay in a store that relayed it.
         let is_covered = |put: &Put| prefixes.iter().any(|prefix| put.name.starts_with(prefix));
@@ -290,6 +292,17 @@ impl Household {
         }
         Ok(())
     }
+}
+
+/// Reports whether the current log of `household` has the record of `request`.
+fn has_record(cloud: &Cloud, household: HouseholdId, request: &erasure::Request) -> bool {
+    let key = match request {
+        erasure::Request::Erase { id, .. } => format!("{}{id:016x}", erasure::RECORD_PREFIX),
+        erasure::Request::DeleteScope(id) => format!("{}scope-{id}", erasure::RECORD_PREFIX),
+        other => panic!("the simulator sends no {other:?}"),
+    };
+    let mut records = cloud.cluster.reference.households[&household].appends.iter().flat_map(|append| &append.records);
+    records.any(|record| record.iter_entries().any(|(_, entry)| entry.header.key == key))
 }
 
 /// Returns whether each erasable item of `store` is in conflict, and the names of its kept writes.

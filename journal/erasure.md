@@ -38,6 +38,9 @@ returns it and its actor is not among the 256.
 **A concurrent put survives.** The alternative loses a write that its author saved without knowing of the erasure. In a deleted
 scope it has nowhere to stay, so the cloud retires it and notes its sequence, and its device keeps a decoded copy.
 
+A reported put is flagged unless its lost log had every erasure of its key. Checking only the last one missed an erasure of the restored
+log that preceded the report (seed 2630000490 with `--all-features`).
+
 **The device runs `VACUUM`.** `secure_delete` zeroes a deleted row, but not the copies that rebalancing leaves in unused parts
 of other pages. The index is repacked too, because a block's bound may be a removed key.
 

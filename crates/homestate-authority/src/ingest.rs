@@ -13,7 +13,7 @@ use homestate_core::{
     batch::{Batch, Operation, WriteHeader},
     contract::{self, Policy, repetition::Repetitions},
     delegation::{Delegation, DelegationScope},
-    erasure::{self, ErasedWrites, Erasures},
+    erasure::{self, ErasedWrites, Erasures, LoggedErasure},
     knowledge::VersionVector,
     membership,
     replaced_values::restore_withheld_values,
@@ -55,11 +55,14 @@ impl MarkerRules {
     fn may_miss_erasure(&self, erasures: &Erasures, header: &WriteHeader<'_>) -> bool {
         // A repaired store has versions of this log too, but a writer that had read only the shared log has seen no later erasure.
         let has_read_lost_log = self.get_seen_position(header) < header.read_position;
-        erasures.find_last(header.key).is_some_and(|erasure| {
-            let is_positioned = |version| self.positioned_versions.contains(version);
-            self.get_seen_position(header) < erasure.position
-                && !(has_read_lost_log && is_positioned(erasure.version) && is_positioned(header.version))
-        })
+        let (position, is_positioned) =
+            (self.get_seen_position(header), |version| self.positioned_versions.contains(version));
+        let is_unjudged = |erasure: LoggedErasure| position < erasure.position && !is_positioned(erasure.version);
+        // The last erasure may be the lost log's, and an earlier one this log's.
+        erasures.covers(header.key, position)
+            && (!has_read_lost_log
+                || !is_positioned(header.version)
+                || erasures.iter_covering(header.key).any(is_unjudged))
     }
 }
 

@@ -78,7 +78,7 @@ pub struct LoggedErasure {
 /// A set of records. A lookup costs one hash for each length of a prefix.
 #[derive(Clone, Debug, Default)]
 pub struct Erasures {
-    records: Vec<(Position, Erasure)>,
+    records: Vec<(LoggedErasure, Erasure)>,
     /// By salt and length, and then by hash: the last erasure of each prefix.
     prefixes: BTreeMap<(u64, usize), FxHashMap<PrefixHash, LoggedErasure>>,
 }
@@ -102,7 +102,7 @@ impl Erasures {
     pub fn insert(&mut self, logged: LoggedErasure, erasure: Erasure) {
         let last = self.prefixes.entry((erasure.salt, erasure.byte_count)).or_default().entry(erasure.hash);
         last.and_modify(|last| *last = logged.max(*last)).or_insert(logged);
-        self.records.push((logged.position, erasure));
+        self.records.push((logged, erasure));
     }
 
     pub fn is_empty(&self) -> bool {
@@ -118,6 +118,11 @@ impl Erasures {
         found.max().copied()
     }
 
+    /// Returns every erasure of a prefix of `name`. It costs a hash for each record.
+    pub fn iter_covering(&self, name: &str) -> impl Iterator<Item = LoggedErasure> {
+        self.records.iter().filter(move |(_, erasure)| erasure.has_key(name)).map(|(logged, _)| *logged)
+    }
+
     /// Reports whether an erasure after `position` has a prefix of `name`.
     pub fn covers(&self, name: &str, position: Position) -> bool {
         self.find_last(name).is_some_and(|logged| logged.position > position)
@@ -127,7 +132,7 @@ impl Erasures {
     pub fn may_affect(&self, read: &Read, position: Position) -> bool {
         self.covers(read.get_name(), position)
             || matches!(&read.selector, Selector::Prefix(prefix)
-                if self.records.iter().any(|(logged, erasure)| *logged > position && erasure.may_extend(prefix)))
+                if self.records.iter().any(|(logged, erasure)| logged.position > position && erasure.may_extend(prefix)))
     }
 }
 

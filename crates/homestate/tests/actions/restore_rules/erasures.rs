@@ -66,3 +66,21 @@ fn no_store_can_report_that_the_removal_of_a_member_is_complete() {
     assert_eq!(world.log.list_items(prefix, None, 2).unwrap().len(), 1);
     assert_eq!(world.get_store(LAPTOP).read(|view| Ok(view.list_items(prefix, None, 2)?)).unwrap(), []);
 }
+
+#[test]
+fn late_put_is_flagged_for_an_erasure_of_the_restored_log_although_it_follows_a_lost_one() {
+    let mut world = World::create();
+    let backup = world.log.clone();
+    run_erasure(&mut world, erasure::Request::Erase { id: 1, prefix: "health/".into() });
+    world.sync(PHONE);
+    // The report then has the lost erasure in an earlier batch than the put.
+    world.get_store(PHONE).put("photo", vec![0; 1 << 20]).unwrap();
+    world.get_store(PHONE).put("health/pulse", "70").unwrap();
+    world.sync(PHONE);
+    world.restore_snapshot(backup);
+    world.send_as_operator(OVERRIDE).unwrap();
+    run_erasure(&mut world, erasure::Request::Erase { id: 2, prefix: "health/".into() });
+    world.sync(PHONE);
+    let item = world.log.get_item("health/pulse").unwrap();
+    assert!(item.is_conflict() && item.iter_values().eq(["70"]), "{item:?}");
+}

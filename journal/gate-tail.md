@@ -67,3 +67,23 @@ admitting a household's devices together, which the `ClientHello` does not ident
 
 The simulation has no CPU, tunnel or devices, and the first cause needs about 72 servers to show. So the question for several machines is: **at the million's load on
 each machine, do a region's loss and return now cause few needless elections, and no online gate wait over 2 s?** A third of that run has 72 servers.
+
+One run of 75ecb704 with seed 20270448, for 25 core-hours: `storm-million.toml` at `--scale 0.3333` with 72 servers on 36 machines, and 21 machines for the devices. The region
+was cut off from 64 to 140 s, and the measurement was extended to 165 s to include its return. The runner lagged by 6.6 ms, and the checker had no finding. **The answer is: at the loss
+yes, and otherwise no.** The million's run had other machines and older code, so no difference is one change's gain alone.
+
+| | The million | A third |
+|---|---|---|
+| Elections at the loss, for each needed one | 2.2 | 1.1 (214 for 192) |
+| At the return | 5.2 | 4.1 (788) |
+| Longest online gate wait in the seconds after the loss | 10.3 s | 1.9 s |
+| Online gate waits above 2 s, until 135 s | 93 of 46,832, up to 11.3 s | 10 of 15,401, up to 4.1 s |
+| The same during the return | Not measured | 18 of 3,005, up to 5.2 s |
+| Online gate p99, until 135 s | 1.1 s | 1.1 s |
+| Held decision p99 | 1.5 s | 0.86 s |
+| Longest reconnect excess | 25 s | 5.7 s |
+
+**What stands in the way.** Three times, at 77 s, 96 s and from 140 s, 70 or more shards moved by transfers, nearly all of them out of one region in the first two, and most moved back. That region's machines had the most
+steal time, up to 68%, and during the return the servers' sync latency rose tenfold. So the suspect is the handover for a slow disk or a lossy link, which is not paced and does not ask whether
+the recipient is busier. A transfer's cause is not logged, so this is not confirmed. The return also restarts 20,000 to 40,000 sessions a second, since every node gets one shard a second.
+Not tried: pacing those handovers, and a limit for the whole cluster on returns.

@@ -240,3 +240,38 @@ So the machines waited for arrivals. A reconnect waited 1.7 ms for admission. Th
 **Why the last were last: a slower machine, on the devices' side.** All 15 of the slowest 0.1%, and 111 of the slowest 1%, were on one of the 80 machines with returning
 devices. In the storm it had 47% steal time, 32% disk wait and 3% idle time. Before the storm, all 19 online gate waits above 100 ms were on the two device machines with
 the most steal time, 52% and 38%. The stand-in's table omits the former from the reconnects, and the latter from the gate's waits.
+
+## A third of the million
+
+[One run](gate-tail.md#on-real-machines) with 350,000 devices and 72 servers, at the million's load on each machine.
+
+| Time from the first link's return | s |
+|---|---|
+| Until the last reconnect had ended | 123 |
+| Limit: the last link's return, four round trips and its bytes | 122 |
+| Limit: a handshake, and copies, validation and writes of 14 KB for each device, on 108 cores | 1.17 |
+| The servers' measured CPU time on 108 cores | 16.7 |
+
+| Phase | 50% of devices, s | 90% | Last | 50% of machines, s | 90% | One reconnect: p50, ms | p99 | Mean of the slowest 1% |
+|---|---|---|---|---|---|---|---|---|
+| The link returns | 59.7 | 106 | 120 | 120 | 120 | | | |
+| Failed attempts and backoff | 60.0 | 106 | 122 | 121 | 122 | 0 | 2,034 | 1,959 |
+| TCP | 60.0 | 106 | 122 | 121 | 122 | 53 | 140 | 70 |
+| Admission and TLS | 60.1 | 106 | 122 | 121 | 122 | 53 | 159 | 101 |
+| Hello | 60.2 | 106 | 123 | 121 | 122 | 58 | 378 | 276 |
+| Upload | 60.3 | 106 | 123 | 121 | 122 | 34 | 501 | 102 |
+| Decisions | 60.3 | 106 | 123 | 121 | 122 | 0 | 298 | 16 |
+| Download | 60.3 | 106 | 123 | 121 | 122 | 0 | 145 | 12 |
+| All | | | | | | 311 | 2,528 | 2,537 |
+| The link's minimum | | | | | | 203 | 930 | 214 |
+
+| Until 90%, % of the cores | Computing | Kernel | Tunnel and interrupts | Disk wait | Stolen | Idle |
+|---|---|---|---|---|---|---|
+| Servers' machines, the lost ones included | 8.5 | 5.6 | 15.2 | 1.6 | 9.5 | 59.6 |
+| The busiest | 8.9 | 7.9 | 11.5 | 2.0 | 36.0 | 33.6 |
+| Devices' machines | 13.2 | 6.3 | 11.2 | 0.3 | 9.6 | 59.4 |
+
+A reconnect cost the servers 5.4 ms of CPU time, and waited 9 ms for admission before TLS, 1 ms for that of bulk work, and 143 ms for its 2.1 Raft rounds.
+
+**Why the last were last: the fault, and one slower machine.** 96% of the slowest 1% had a failed attempt, most often the 2 s for which a device in the background waits for its silent leader.
+70% of the slowest 0.01% were on the machine with the most steal time.

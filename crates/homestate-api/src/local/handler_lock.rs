@@ -3,7 +3,6 @@
 use std::{
     fs::{File, TryLockError},
     io,
-    os::fd::{AsRawFd, RawFd},
     path::{Path, PathBuf},
 };
 
@@ -40,8 +39,9 @@ impl HandlerLock {
     }
 }
 
-impl AsRawFd for HandlerLock {
-    fn as_raw_fd(&self) -> RawFd {
+#[cfg(unix)]
+impl std::os::fd::AsRawFd for HandlerLock {
+    fn as_raw_fd(&self) -> std::os::fd::RawFd {
         self.file.as_raw_fd()
     }
 }

@@ -10,7 +10,7 @@
 | `get` command | 1 | 0 | 0 |
 | Escrow action, until its effect | 7 | 4 | 4 |
 | Gated action, until its effect | 8 | 8 | 6 |
-| Gated action without an effect, until the call returns | 15 | 11 | 6 |
+| Gated action without an effect, until the call returns | 15 | 8 | 6 |
 
 ## What each change gains alone
 
@@ -20,6 +20,7 @@
 | No sync of the header of an empty WAL, and none of a synced WAL before its checkpoint | 1 per new WAL, 1 per checkpoint |
 | The mark of an unguarded debit is retired in the lock file, unsynced, and the outcome's commit deletes it | One commit before each escrow effect |
 | A reply without a permit shares the step of a small log that follows it | One commit per gated action |
+| That reply and log share one transaction with the actions' step | One more commit per gated action |
 | The download count shares the guard's write of its state | 1 per gated action |
 
 ## The third sync

@@ -42,7 +42,7 @@ cannot show that both were reverted. A kill during a commit also overwrote the m
 
 - **A close without a checkpoint** would make a `put` command 3 or 4 syncs. Every open would then read the WAL twice, and
   `store.sqlite` of a closed store would lack its last writes, which breaks a backup of that file.
-- **One transaction for a download and the actions' step** would make a gated action 8. A large download would hold the actions' lock.
+- **One transaction for any download and the actions' step.** A large one would hold the actions' lock, so only a live push of up to 16 KiB shares it.
 - **Deleting the debit's mark after the effect has started.** A kill during the effect would sometimes leave the mark, and a missing
   guard then needs `accept_loss`. The unsynced hash leaves it only after a power loss.
 

@@ -25,7 +25,7 @@ rate and latency also include a change of the benchmark. Both variant commits we
 | `glibc.malloc.tcache_count=512`; mimalloc | The allocator's share fell from 9.6% to 7.8%; to 7.6% | Profiles under load | no |
 | No second thread for a backlog | 4,242 and 4,230, against 4,258 and 4,011 | VM 1 | no |
 | One poll of the sockets in a pause instead of two | 4,090 and 3,805, against the same | VM 1 | no |
-| Overwriting the WAL instead of extending it | 2.7 waits for each write against 2.6: ext4 without a journal writes the inode for its time | `getrusage` over 100 direct writes | no |
+| Overwriting the WAL instead of extending it | 2.7 waits for each write against 2.6: ext4 without a journal probably writes the inode for its timestamp | `getrusage` over 100 direct writes | no |
 | A device stores a reply and its log in one commit (fac7bbdf) | 8 disk syncs instead of 11. Device CPU 1.47 to 1.51 ms against 1.55 | A test's count; VM 2 | yes |
 | A device caches small documents and absent kinds of system items (b617fa13) | Those lookups were about 8% of a device's samples | Not timed alone | yes |
 | Short steps in `block_in_place` (fac7bbdf) | 8,387 and 8,380 a second, against 8,468 and 8,564 | VM 1, cycles of 2.6 ms | no |

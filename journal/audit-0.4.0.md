@@ -54,7 +54,7 @@ A restore without the archive may lose the service's writes and repeat webhooks,
 ## Runs with every feature
 
 At load averages of 80 to 240. R1 and R2 are release builds of 1a6e2cde and 6a23e3dd, and the others are development builds that have the fixes
-of D and E. Runs on R1 left out copied stores after the first. E was in every restore of a whole cluster on R1 and R2, and has had a check since seed 4.
+of D and E, and in 610a6952 that of G. Runs on R1 left out copied stores after the first. E was in every restore of a whole cluster on R1 and R2, and has had a check since seed 4.
 
 | Seed | Build | Topology | Households | Reads | Item writes | Actions | Effects | Faults | Restores | Findings |
 |---|---|---|---|---|---|---|---|---|---|---|
@@ -69,6 +69,7 @@ of D and E. Runs on R1 left out copied stores after the first. E was in every re
 | 11 | b8bdce52 with the first fix of E | `regions` | 4 | 8,912 | 56,775 | 6,284 | 3,069 | 363 | 3 | None |
 | 12 | 1ed269a4 with the fix of E | `five` | 4 | 8,370 | 62,420 | 6,079 | 3,068 | 363 | 3 | H |
 | 13 | 1ed269a4 with the fix of E | `regions` | 4 | 13,114 | 90,056 | 9,372 | 4,359 | 388 | 3 | None |
+| 14 | 610a6952 | `three` | 4 | 7,816 | 52,685 | 5,630 | 2,847 | 350 | 3 | I |
 
 A first run of seed 12 ended with an error of the recorder, which removed a store while a supervisor removed its lock file.
 
@@ -79,6 +80,7 @@ A first run of seed 12 ended with an error of the recorder, which removed a stor
 | F | Two effects had no commit in the end | As finding C below: an override after both the cloud and the only store had lost the commits. Each had been answered as committed, and neither ran twice | The checks of effects and charges now allow the case that the check of decisions already did |
 | G | Nine actions committed before their `not_before`, by up to 1.9 s | A node was paused within a batch of events, and compared the packets that arrived during the pause with the time from before it. Cluster time stepped ahead by 0.9 times the pause, and took ten times as long to fall back. The simulator pauses a node only between steps | Fixed: the time is read after each packet is dequeued. `paused_node_does_not_advance_cluster_time` |
 | H | An acknowledged write was lost, and an effect had no commit | The cloud lost both while its archive was unreachable, and their only store was truncated at the same time. The repair reported an incomplete loss, and the hold was overridden | The checker had started the store's loss window at a sync that the restore lost too. It now starts with the cloud's, only if the two overlap, and the loss must still be reported |
+| I | In the `overlap` household a write was lost, and so were the record and the write of one of a group's two commits | A restore without the archive lost them, 20 overwrites damaged their only store at the same time, and the hold was overridden. The repair reported an incomplete loss, and the device still answers `committed` for both actions | Outside the fault model, as H. **The checks still report it**: the write preceded the backup but reached the cloud after it, the first answer came 6 ms after the cloud's window, and the check of groups knows no override. Whether a repair should restore a group whole or not at all is open |
 
 After an explicit `cluster bootstrap`, the empty cluster still answers 404 until its restore starts, because nothing tells it from a new one.
 

@@ -414,6 +414,45 @@ def lose_quorum(stalled: Cluster, directory: Path, processes: ExitStack) -> None
     wait_until(lambda: count_running_nodes(stalled) == len(stalled.nodes))
 
 
+def send_auth_setting(cluster: Cluster, jwks: Path, issuer: str) -> bool:
+    """Uses the admin API, which leaves the cluster directory unchanged."""
+    path, token = "/v1/admin/cluster", cluster.read_token("admin")
+    setting = {"auth": {"issuer": issuer, "audience": AUDIENCE, "jwks": {"document": jwks.read_text()}}}
+    version = cluster.send_request(token, "GET", f"{path}/configuration").json().get("map_version")
+    headers = {"Homestate-Command": f"{version}/1"}
+    return cluster.send_request(token, "PUT", f"{path}/auth", json=setting, headers=headers).ok
+
+
+def test_shard_restore_after_a_cluster_restore_keeps_a_setting_of_the_admin_api(tmp_path: Path) -> None:
+    location, jwks, issuer = tmp_path / "backup", tmp_path / "jwks.json", "https://other.example.com"
+    location.mkdir()
+    jwks.write_text(json.dumps(build_jwks()))
+    with run_cluster(tmp_path / "cluster") as stalled, ExitStack() as processes:
+        # The restored cluster's map must not reach the version of the last of these.
+        for index in range(30):
+            set_auth(stalled, jwks, issuer=f"https://{index}.example.com")
+        set_auth(stalled, jwks)
+        home = Household(stalled, tmp_path)
+        stalled.run_command("cluster", "backup", "--location", location)
+        for node in stalled.nodes:
+            kill_process(node["pid"])
+        for node in stalled.nodes:
+            shutil.rmtree(node["data_dir"])
+            process = processes.enter_context(subprocess.Popen(node["command"]))
+            processes.callback(process.kill)
+            node["pid"] = process.pid
+        wait_until(lambda: count_running_nodes(stalled) == len(stalled.nodes))
+        stalled.run_command("cluster", "restore", "--location", location)
+        wait_until(lambda: send_auth_setting(stalled, jwks, issuer))
+        wait_until(lambda: home.list_statuses(home.gisela) == {401})
+        kill_process(stalled.nodes[-1]["pid"])
+        lose_quorum(stalled, tmp_path, processes)
+        stalled.run_command("cluster", "restore", "--stalled-shards", "--reset-credentials")
+
+        assert home.list_statuses(home.gisela) == {401}
+        assert home.list_statuses(home.sign_token(iss=issuer)) == {200}
+
+
 @pytest.mark.parametrize("has_survivor_missed_it", [False, True])
 def test_shard_restore_does_not_revert_a_setting_of_the_admin_api(tmp_path: Path, has_survivor_missed_it: bool) -> None:
     location, jwks, issuer = tmp_path / "backup", tmp_path / "jwks.json", "https://other.example.com"
@@ -422,19 +461,11 @@ def test_shard_restore_does_not_revert_a_setting_of_the_admin_api(tmp_path: Path
     with run_cluster(tmp_path / "cluster") as stalled, ExitStack() as processes:
         stalled.run_command("cluster", "backup", "--location", location)
         set_auth(stalled, jwks)
-        home, admin_token = Household(stalled, tmp_path), stalled.read_token("admin")
+        home = Household(stalled, tmp_path)
         wait_until(lambda: stalled.run_command("cluster", "status")["healthy"])
         if has_survivor_missed_it:
             kill_process(stalled.nodes[-1]["pid"])
-        setting = {"auth": {"issuer": issuer, "audience": AUDIENCE, "jwks": {"document": jwks.read_text()}}}
-
-        def send_setting() -> bool:
-            path = "/v1/admin/cluster"
-            version = stalled.send_request(admin_token, "GET", f"{path}/configuration").json().get("map_version")
-            headers = {"Homestate-Command": f"{version}/1"}
-            return stalled.send_request(admin_token, "PUT", f"{path}/auth", json=setting, headers=headers).ok
-
-        wait_until(send_setting)
+        wait_until(lambda: send_auth_setting(stalled, jwks, issuer))
         if has_survivor_missed_it:
             stalled.run_command("cluster", "backup", "--location", location)
             assert json.loads((stalled.directory / "sign-in.json").read_text())["auth"]["issuer"] == issuer

@@ -15,10 +15,17 @@ use crate::{
 
 const SIGN_IN_FILE: &str = "sign-in.json";
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 struct SavedAuth {
     auth: Option<AuthSetting>,
     auth_version: Option<u64>,
+}
+
+impl SavedAuth {
+    /// A restored setting has no version, and precedes every command in the new map.
+    fn from_configuration(configuration: &ClusterConfiguration) -> Self {
+        Self { auth: configuration.auth.clone(), auth_version: configuration.auth_version.or(Some(0)) }
+    }
 }
 
 async fn send_auth(client: &AdminClient, setting: &SetAuth) -> Result<Done, AdminError> {
@@ -34,7 +41,7 @@ impl ClusterDirectory {
     }
 
     fn write_auth(&self, configuration: &ClusterConfiguration) -> Result<()> {
-        let saved = SavedAuth { auth: configuration.auth.clone(), auth_version: configuration.auth_version };
+        let saved = SavedAuth::from_configuration(configuration);
         files::write_private_file(&self.get_path().join(SIGN_IN_FILE), serde_json::to_vec(&saved)?)
     }
 
@@ -43,9 +50,11 @@ impl ClusterDirectory {
         path.try_exists()?.then(|| credentials::read_json(&path)).transpose()
     }
 
-    /// Saves the JWT setting of `configuration`, which must be current, if the directory has another.
+    /// Saves the JWT setting of `configuration`, which must be current, if the directory has another setting or version.
+    /// A cluster's restore keeps the setting, and restarts the map's versions.
     pub(super) fn refresh_auth(&self, configuration: &ClusterConfiguration) -> Result<()> {
-        let is_current = self.read_auth()?.and_then(|saved| saved.auth) == configuration.auth;
+        let current = SavedAuth::from_configuration(configuration);
+        let is_current = self.read_auth()?.map_or(current.auth.is_none(), |saved| saved == current);
         if is_current { Ok(()) } else { self.write_auth(configuration) }
     }
 

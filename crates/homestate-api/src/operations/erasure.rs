@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use homestate::{Device, StoreTransaction};
-use homestate_core::{Role, membership::list_devices_and_sign_ins};
+use homestate_core::{
+    Role,
+    membership::{list_devices_and_sign_ins, list_invites},
+};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
@@ -99,6 +102,7 @@ impl ExecuteOnDevice for RemoveMember {
         let is_protected = |view: &mut StoreTransaction<'_>| {
             let mut records = list_devices_and_sign_ins(view)?.into_iter();
             Ok(records.any(|record| record.member == self.member && record.role == Role::Owner)
+                || list_invites(view)?.iter().any(|invite| invite.member == self.member && invite.role == Role::Owner)
                 || has_approval_rule(view)?)
         };
         let purpose = "remove an owner, or any member while the policy has an approval rule";

@@ -105,6 +105,16 @@ fn http_token_removes_no_owner_and_nobody_under_an_approval_rule() {
     assert_eq!([remove_member("jonas"), remove_device(&teenager)], [403; 2]);
     parent.run_with_input(&["policy", "set", "-"], "{}").expect_json(0);
     assert_eq!(remove_member("kim"), 403);
+    fixture.run_admin_command(&[
+        "household",
+        "invite",
+        "--household",
+        &fixture.household,
+        "--member=ida",
+        "--role=owner",
+    ]);
+    parent.call(&["sync"]);
+    assert_eq!(remove_member("ida"), 403, "an invited owner has no device yet");
     sync_devices(&[&partner, &teenager]);
 
     assert_eq!([remove_device(&teenager), remove_member("jonas")], [200; 2]);

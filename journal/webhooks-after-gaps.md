@@ -37,3 +37,15 @@ The first also covers an application that resubmits an id to a store which has l
 nothing in any second history would keep the promise, but then no webhook without reads would ever leave after a gap, and every ordinary restore would drop
 all waiting approvals. Release 0.3.0 documented the first two cases as well. A repeat has the same `webhook-id`, so a target that deduplicates is safe.
 The simulator has none of the three.
+
+## A session that no gate has evaluated
+
+A second model's test on three real nodes repeated no webhook after `--new-lineage` or `--allow-gaps`, with approvals, groups, sequences, schedules and retries.
+It did find webhooks that were wrongly `unknown`. A request leaves with the `Hello`, so a session that the cloud turns away also counts as the first.
+
+| The cloud's answer | Result |
+|---|---|
+| `UnknownHousehold` or a denial, such as that of a leaf which must wait for reports | The session no longer counts, while its process runs |
+| `Unavailable`, as from a node that awaits its restore | It still counts, because a leader that has lost its term answers the same. This is a [known issue](../docs/known-issues.md), and the usual case for a daemon |
+
+The second needs a distinct answer in the protocol, or a round trip before each webhook action of a reconnect.

@@ -144,7 +144,8 @@ pub(super) struct Entry {
     pub send_deadline: Option<SendDeadline>,
     /// Is alive while a session awaits the answer to a request for the permit.
     pub permit_request: Weak<()>,
-    /// The session of its first request, or `None` if none has left. It dangles for that of an earlier process.
+    /// The only session whose requests a gate may have evaluated, or `None` if there is none. It dangles if there are several,
+    /// or one of an earlier process.
     pub first_session: Option<Weak<()>>,
     /// Created by the first [`Self::watch_progress`].
     pub progress_changes: OnceLock<watch::Sender<()>>,
@@ -323,7 +324,14 @@ impl Entry {
 
     /// Records a request in `session`, and reports whether no other session has had one.
     pub fn record_session(&mut self, session: &Arc<()>) -> bool {
-        self.first_session.get_or_insert_with(|| Arc::downgrade(session)).as_ptr() == Arc::as_ptr(session)
+        let is_first = self.first_session.as_ref().is_none_or(|first| first.as_ptr() == Arc::as_ptr(session));
+        self.first_session = Some(if is_first { Arc::downgrade(session) } else { Weak::new() });
+        is_first
+    }
+
+    /// Records that the cloud has evaluated no request of `session`.
+    pub fn record_refused_session(&mut self, session: &Arc<()>) {
+        self.first_session.take_if(|first| first.as_ptr() == Arc::as_ptr(session));
     }
 
     /// Records that another instance of the store may have sent the action and started its effect. `original` is

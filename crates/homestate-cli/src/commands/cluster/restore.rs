@@ -37,7 +37,7 @@ pub struct RestoreArgs {
     /// As --stalled-shards, for this shard alone. It may be repeated
     #[arg(long, conflicts_with_all = ["household", "stalled_shards"])]
     pub shard: Vec<u32>,
-    /// Restore what precedes a missing or damaged part of the location, and list what was skipped. Webhooks after it can be sent again
+    /// Restore what precedes a missing or damaged part of the location, and list what was skipped
     #[arg(long)]
     pub allow_gaps: bool,
     /// Restore even if the cluster that archives to the location is running. That cluster then confirms nothing

@@ -154,6 +154,8 @@ pub(crate) struct ActionSession {
     ordered_ids: BTreeSet<String>,
     confirmed_at: Option<BootTime>,
     is_removed: bool,
+    /// The authority has refused the `Hello`, and so has evaluated no request.
+    is_refused: bool,
     /// What the cloud has said about the household since the last poll.
     is_household_deleted: Option<bool>,
     reporter: Reporter,
@@ -250,6 +252,7 @@ impl ActionSession {
             ordered_ids: BTreeSet::new(),
             confirmed_at: None,
             is_removed: false,
+            is_refused: false,
             is_household_deleted: is_welcomed.then_some(false),
             reporter: Reporter::default(),
             grant_wait: GrantWait::default(),
@@ -279,6 +282,10 @@ impl ActionSession {
             // The restored cloud may have lost the holds.
             Event::Rewound { .. } => (self.waiting, self.full_position) = Default::default(),
             Event::Closed(CloseReason::DeviceRemoved) => self.is_removed = true,
+            // `Unavailable` is no refusal: a leader can lose its term with a `Welcome` and a commit in flight.
+            Event::Closed(CloseReason::UnknownHousehold | CloseReason::Failed(core::Error::PermissionDenied(_))) => {
+                self.is_refused = self.connection_token.is_none();
+            }
             _ => {}
         }
     }
@@ -386,6 +393,9 @@ impl ActionSession {
             if !is_deleted {
                 step.set_refused_by_peer(false)?;
             }
+        }
+        if self.is_refused {
+            entries.iter_mut().for_each(|entry| entry.record_refused_session(&self.identity));
         }
         if self.is_removed {
             step.holder.document.is_removed = true;

@@ -230,3 +230,18 @@ fn a_leaf_does_not_wait_for_a_store_whose_report_is_incomplete() {
     world.send_as_operator(Request::Restore(restore::Request::OverrideHold)).unwrap();
     assert_refused(&world.submit_and_sync(LAPTOP, build_keyed_booking("second", "trip")), Reason::Duplicate);
 }
+
+#[test]
+fn a_refused_session_does_not_make_a_leafs_new_webhook_unknown() {
+    let mut world = create_world();
+    let backup = world.log.clone();
+    world.put_from_cloud("rule/lost", "write");
+    world.sync_all();
+    world.submit(WATCH, Action { executor: Executor::Cloud, ..Action::new("offline", "pay") });
+    world.restore_snapshot(backup);
+    assert!(sync_until_error(&mut world, WATCH).contains("cannot sync until"));
+    (0..2).for_each(|_| world.sync_all());
+    let status = world.get_status(WATCH, "offline");
+    assert_committed(&status);
+    assert_eq!(status.outcome, None);
+}

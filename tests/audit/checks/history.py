@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from functools import cached_property
 
 from ..record import Event, Json, group_events
-from ..scenario import CLOUD, PRIVATE_SCOPE, get_scope
+from ..scenario import CLOUD, PRIVATE_SCOPE, UNGATED_KINDS, get_scope
 from ..values import get_value_ids
 
 Violations = Iterator[str]
@@ -116,8 +116,12 @@ class History:
         return is_overridden and all(self.find_loss_window(name, start, end) for name in (CLOUD, decision["replica"]))
 
     def is_commit_waived(self, request_id: str) -> bool:
+        """An override waives only gated device effects. Webhooks and escrow stay safe."""
         decision = self.find_first_decision(request_id, "committed")
-        if not decision:
+        submission = self.submissions.get(request_id)
+        if not decision or not submission or submission["action"]["executor"] != "device":
+            return False
+        if submission["purpose"] in UNGATED_KINDS and decision["status"]["decided_at_ms"] is None:
             return False
         # The submitter's first answer may be a later one from its guard, so the effect dates the commit too.
         times = [effect["time"] for effect in self.effects[request_id]]

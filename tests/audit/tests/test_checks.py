@@ -7,6 +7,7 @@ After a change to the events, replace `record/` with the two `.jsonl` files of t
 """
 
 import itertools
+import math
 from pathlib import Path
 
 import pytest
@@ -15,7 +16,9 @@ from ..checks import CHECKS
 from ..checks.history import History
 from ..record import Event, read_household_events
 from ..report import find_violations, print_report
+from ..scenario import CLOUD
 from . import core_mutations, feature_mutations
+from .editing import append_event
 
 RECORD_DIRECTORY = Path(__file__).parent / "record"
 MUTATIONS = core_mutations.MUTATIONS | feature_mutations.MUTATIONS
@@ -43,3 +46,15 @@ def test_check_reports_a_planted_violation(name: str) -> None:
     MUTATIONS[name](history)
     events = list(itertools.chain(*history.events.values()))
     assert list(CHECKS[name](History(events)))
+
+
+def test_override_waives_only_commits_of_gated_device_effects() -> None:
+    history = History(load_events())
+    append_event(history, "override", time=math.inf)
+    for replica in {CLOUD, *history.finals}:
+        append_event(history, "loss_window", replica=replica, fault="restore", start=0, end=math.inf)
+    history, waived_kinds = History(list(itertools.chain(*history.events.values()))), set()
+    for request_id, submission, status in history.iterate_commits():
+        if history.is_commit_waived(request_id):
+            waived_kinds.add((submission["action"]["executor"], status["consistency"]))
+    assert waived_kinds == {("device", "gated")}

@@ -85,5 +85,5 @@ yes, and otherwise no.** The million's run had other machines and older code, so
 
 **What stands in the way.** Three times, at 77 s, 96 s and from 140 s, 70 or more shards moved by transfers, nearly all of them out of one region in the first two, and most moved back. That region's machines had the most
 steal time, up to 68%, and during the return the servers' sync latency rose tenfold. So the suspect is the handover for a slow disk or a lossy link, which is not paced and does not ask whether
-the recipient is busier. A transfer's cause is not logged, so this is not confirmed. The return also restarts 20,000 to 40,000 sessions a second, since every node gets one shard a second.
+the recipient is busier. That build did not log a handover's figures, so this is not confirmed. A node now does. The return also restarts 20,000 to 40,000 sessions a second, since every node gets one shard a second.
 Not tried: pacing those handovers, and a limit for the whole cluster on returns.

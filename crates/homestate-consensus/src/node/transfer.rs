@@ -47,6 +47,16 @@ pub(super) fn start_due_transfer(
         && context.peers.get_header(node).map_version == context.map.version;
     let is_due = (now_ms >= leadership.next_transfer_ms || leader.is_witness)
         && (is_urgent || is_stable && now_ms >= context.next_transfer_ms && is_return_due(leader.shard, node, context));
+    if is_due && is_urgent && context.accepts_leadership() && !leader.is_witness {
+        tracing::info!(
+            shard = leader.shard,
+            successor = node,
+            sync_latency_ms = context.wal.get_latency_ms(now_ms),
+            round_trip_ms = context.peers.get_sustained_round_trip_ms(),
+            loss_count = context.peers.loss_count,
+            "handing over a shard to a node with a better disk or network"
+        );
+    }
     if is_due {
         context.next_transfer_ms = now_ms + context.options.tick_interval_ms / 2;
         start_transfer(leader, voter, context);

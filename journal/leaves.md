@@ -100,7 +100,8 @@ the version of a repair's copy by its original's in the full replicas' final sta
 - Seed 2700001185 of that mix: the checker takes no override as a waiver of a read that misses a lost write of the cloud service.
 - A leaf's report is not resumable: each session sends it from the start, and the authority stores only what is new.
 - Seed 2520001564 (`--add-kinds leaves,family,scopes,erasure`, at 1a6e2cde): after a repair without a loss, a leaf marked four commits of
-  groups `unverifiable` without cause. The guess that they had no reads was wrong, and a test with two groups and two repairs passes.
+  groups `unverifiable` without cause. The guess that they had no reads was wrong, and a test with two groups and two repairs passes. [Seed 2620004249](simulator.md#all-features-together)
+  had that symptom, and its cause is fixed.
 - A leaf whose enrollment a restore has lost keeps the name `unknown`, unless a full replica knew it.
 - A leaf does not save its lost summaries again. That needs a backup older than 90 days, and no full replica with the record.
 - A hold cannot await a leaf whose enrollment is lost, unless a full replica knows of it or it connects during the hold.

@@ -378,7 +378,17 @@ Release builds of ed0a69d8 with the narrowed checks of leaves, except for the 97
 
 `--all-features` adds each of `leaves`, `family`, `scopes` and `erasure` to half of the seeds, and `ledger` to 30%. One seed in 7 has rounds
 of one step, one in 5 batches of one transaction, and one in 16 a second run with `policy`. It is a flag because a change of the default
-draw would give every recorded seed another scenario. A seed takes about 0.7 s of CPU on an overloaded machine.
+draw would give every recorded seed another scenario. A seed takes about 0.7 s of CPU on an overloaded machine, so these runs
+of release builds fall far short of 100,000 seeds.
+
+| First seed | Count | Build | Failed |
+|---|---|---|---|
+| 2610000000 | 1,000 | 88090416 | 73 |
+| 2610000000 | 4,000 | The same, with the first fix below | 23 |
+| 2610004000 | 3,000 | Before fab35906, with most of its changes | 6 |
+| 2620000000 | 5,000 | f6193a8f, before its rebase | 3 |
+| 2630000000 | 5,000 | 9d73db8a | 4 |
+| 2640000000 | 2,000 | 0818cb2c | 1 |
 
 | Seeds | At fault | Cause | Fix |
 |---|---|---|---|
@@ -388,7 +398,7 @@ draw would give every recorded seed another scenario. A seed takes about 0.7 s o
 | 2610002574 | Product | A leaf's backup lacked a subscription, so its recovered watch saw no write | The commit is `unverifiable` |
 | 2620004249 | Product | A repair that had lost nothing searched too, and resumed an ended watch whose record had a pending write | It does not search |
 | 5420346, with `--kinds restore-cycle,archive-gap,service,leaves,family,device-restore,device-copy,old-cluster` | Product | A leaf reported a group's records after the hold, without the relations. After a failure, the next effect stayed pending and charged | Its device asks for the permit, and the gate ends it |
-| 5420062, with those kinds | A limit, **looser** | A gap lost a webhook's `writes_on_success`, and a leaf reported its outcome | Only a key whose write the gap lost is exempt |
+| 5420062, with those kinds | A limit, **looser** | A gap lost the stored `writes_on_success` of a leaf's webhook, which no full replica had, and the leaf then reported its success | Only such an action is exempt. The first guess, that the gap had lost the applied write, was wrong |
 | 2610003930 | Product, from the fix of overtaking | The gate opened the wait of a `fresh_from` and returned the submission. Its expiry wrote a refusal without a trail | Such an action does not overtake |
 | 2610002950, 2610004833, 2610004911, 2620004067 | Simulator | A repair reported the loss of a dependency or of a group's action, which the application had forgotten in a restore or seen refused | The application cancels the actions that need it |
 | 2610004536 | Simulator | An action declared a read of flagged keys that the history omits | It declares none |
@@ -397,7 +407,10 @@ draw would give every recorded seed another scenario. A seed takes about 0.7 s o
 | 2610000392, 2630001336 | A limit, **looser** | An old cluster accepted a write that the new cluster's policy forbade, or whose author it did not know | Only such a write need not be flagged |
 | 2610001770 | A limit, **looser** | After a gap and a waived report, the service's write preceded what it had read | `service_write_may_precede_what_it_has_read_only_…` bounds the exemption |
 | 2620003383 | A limit, **looser** | A gap lost a write of the service, and the stores that had it were restored before their reports | `final_state_may_lack_a_service_write_only_…` bounds the exemption |
-| 5410524, with `--kinds restore-cycle,archive-gap,service,enrollment,fresh-from` | Simulator, **looser** | A gap waived the decisions that no store had received only in a household with leaves | It does in each |
+| 5410524, with `--kinds restore-cycle,archive-gap,service,enrollment,fresh-from` | Simulator, **looser** | A gap waived the decisions that no store had received only in a household with leaves | It does in each. A decision that any full replica had is not waived |
+| 2630004895 | **Open** | Two stores were repaired during a restore hold, with rounds of one step and batches of one transaction. The second report was still advancing after the drain's 120 s. Why a staged batch takes about 0.5 s is not traced | An ignored test has the seed |
+| 2630000490, 2640000849 | Product | A put that a store reported after an erasure was not flagged | e60adf8c has that symptom. Neither seed was traced with it |
+| 2630001648 | Simulator, inferred | A gap's lost writes were not recorded while the old cluster ran | It passes on 0818cb2c |
 | 2610000192, 2610002441, 2610004104, 2610005435 | Not modelled | A gap lost a confirmed removal, or a write that only a waived store had | No seed draws `archive-gap` with `removal` or `override`. Each further case needed another exemption |
 
 ### Overtaking

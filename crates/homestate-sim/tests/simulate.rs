@@ -110,6 +110,12 @@ fn all_features_together_violate_no_promise() {
 }
 
 #[test]
+#[ignore = "open: with rounds of one step and batches of one transaction, two repairs outlast the drain's timeout"]
+fn two_repairs_during_a_restore_hold_end_in_time() {
+    assert_eq!(run_seeds(2630004895, 1, 1, &Options { all_features: true, ..Options::default() }).failures, [].into());
+}
+
+#[test]
 fn rounds_that_are_full_after_one_step_violate_no_promise() {
     let summary = run_seeds(0, 40, 2, &Options { max_round_bytes: Some(NonZeroU64::MIN), ..Options::default() });
     assert_eq!((summary.seed_count, summary.violation_count), (40, 0), "{:#?}", summary.failures);

@@ -17,6 +17,7 @@ use homestate_check::history::{self, DeviceIndex, Operation};
 use homestate_core::{
     contract::{self, ApprovalAnswer},
     request::Request,
+    system::SystemKey,
 };
 use rand::{Rng as _, seq::IndexedRandom};
 
@@ -311,9 +312,13 @@ impl Household {
                 .read(|view| Ok(contract::get_record(view, &action_id)?))?
                 .and_then(|record| record.get_commit()?.outcome);
             let item = store.get(&build_success_key(id))?.item;
+            let stored_key = action_id.build_key(SystemKey::SuccessWrites.get_prefix());
             let is_valid = match item.iter_values().next() {
                 Some(_) => self.history.outcomes.has_effect(id),
-                None => outcome != Some(Outcome::Succeeded) || self.family.lost_keys.contains(&item.key),
+                None => {
+                    outcome != Some(Outcome::Succeeded)
+                        || [&item.key, &stored_key].iter().any(|key| self.family.lost_keys.contains(*key))
+                }
             };
             ensure!(is_valid, "action {id} has the outcome {outcome:?}, and its writes_on_success left {item:?}");
             if outcome == Some(Outcome::Succeeded) {

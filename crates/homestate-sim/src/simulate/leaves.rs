@@ -107,7 +107,9 @@ impl Household {
         }
         for device in self.devices.iter().filter(|device| !device.store.is_repairing()) {
             let mut statuses = device.store.list_actions()?;
-            statuses.retain(|status| status.device == device.get_id() && status.scope.is_none());
+            statuses.retain(|status| {
+                (status.device == device.get_id() || !device.store.is_leaf()) && status.scope.is_none()
+            });
             let ids = index_decisions(statuses).into_keys();
             self.holds.received_decisions.extend(ids.map(|id| (cloud.cluster.generation - 1, id)));
         }
@@ -125,18 +127,23 @@ impl Household {
         for record in appends.iter().flat_map(|append| &append.records) {
             record.visit_writes(|_, entry, value| {
                 let (key, version, operation) = (entry.header.key, entry.header.version, entry.header.operation);
-                if !system::is_system_key(key)
-                    && matches!(operation, batch::Operation::Put | batch::Operation::Delete)
+                if matches!(operation, batch::Operation::Put | batch::Operation::Delete)
                     && kept.get_highest_sequence(version.actor)? < version.sequence
                 {
+                    let is_held = self.devices.iter().any(|device| is_held_by(device, version));
+                    if operation == batch::Operation::Put && !is_held {
+                        self.family.lost_keys.insert(key.to_owned());
+                    }
+                    if system::is_system_key(key) {
+                        return Ok(());
+                    }
                     let value = (operation == batch::Operation::Put).then(|| hash_value(&value.to_vec().into()));
-                    if self.devices.iter().any(|device| is_held_by(device, version)) {
+                    if is_held {
                         let (key, version) = (key.to_owned(), convert_version(version));
                         self.history.record(Operation::WriteAwaited { key, value, version });
                         return Ok(());
                     }
                     self.holds.lost_versions.insert(version);
-                    self.family.lost_keys.insert(key.to_owned());
                     let (key, version) = (key.to_owned(), convert_version(version));
                     self.history.count_event("archive.lost_write");
                     self.history.record(Operation::WriteLost { key, value, version });

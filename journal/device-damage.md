@@ -89,3 +89,5 @@ expect. The last two kinds were not traced one by one. Such a repair now reports
 
 A commit syncs the WAL, and two records of its last frame, in `store.lock` and `store.commit`. `store.pages` has a hash of each
 page, which reveals a write that the disk has lost.
+
+In 0.4.0 a commit takes three [disk syncs](device-syncs.md), and a read none. Checksums take about 4% of a catch-up's CPU time.

@@ -95,3 +95,15 @@ workload ran without its storm and its fault on 0aa1bec9, alternately as it is a
 | 870 | 52, 53 ms | 67, 79 ms |
 
 So the tail follows a household's own rate. Meeting the limit takes a second round in flight per household, evaluated on uncommitted state. The window of 17 s has about 700 samples, so its p99 is the seventh slowest.
+
+## The dial policy of 0.4.0
+
+| Situation | Behavior |
+|---|---|
+| Connecting | The last known leader first. The next replica, in another zone, is tried on failure, or after 150 ms and three round trips. An overloaded node holds new connections before TLS, and first serves devices that were caught up within 20 s and have work. Devices redial a busy leader. |
+| Every node fails | The delay starts at 25 ms and grows 1.5 times to 15 s, with jitter. An overloaded node's `retry_after` is added. A new action gets an attempt at once. |
+| The leader changes | The node restarts the session on the same connection and relays it. The device moves to the leader within 20 s. |
+| An answer takes 100 ms and 1.25 round trips, or a heartbeat is late by 250 ms and half a round trip | A ping, and then a second connection, which takes over only if it is welcomed first. False alarms and slow transfers extend the delays. |
+| Nothing arrives for 20 s while an answer is due | The connection is closed and retried. |
+
+A name's addresses are raced 250 ms apart (RFC 8305). During a slow transfer a device stores its progress every 250 ms, and the cloud every 2 s.

@@ -91,3 +91,11 @@ A commit syncs the WAL, and two records of its last frame, in `store.lock` and `
 page, which reveals a write that the disk has lost.
 
 In 0.4.0 a commit takes three [disk syncs](device-syncs.md), and a read none. Checksums take about 4% of a catch-up's CPU time.
+
+## The other files
+
+| Damage | Until the next sync | That sync |
+|---|---|---|
+| `store.sqlite` is removed while the store is open | Exports and long listings fail with `Damaged` | Uploads the unsent writes. The next open rebuilds the store |
+| `store.lock`, `store.commit`, `store.pages` or `store.identity` | Nothing: the file is written again | |
+| Both `store.lock` and `store.commit` | As for a missing WAL, because the store cannot show that it has its last commit | Completes the rebuild, and reports that writes may be lost |

@@ -110,7 +110,7 @@ above. The checker had no finding in any run, and the load generator's lag was a
 - Throughput no longer falls under overload. The workload's last wave is only 2.5 times the new peak, so the third run
   shortened it to 1.5 s.
 - In the second run's last wave the machines were 13% to 21% idle, with 5% to 13% stolen. The server's main thread took
-  53% to 69% of a core, and the tunnel and the machine's own agent about 60% together. Only the server is pinned, so
+  53% to 69% of a core, and the tunnel and the machine's other programs about 60% together. Only the server is pinned, so
   those may have used its core too. No profile was taken.
 - Thirty other machines of the same network were removed during the second run.
 

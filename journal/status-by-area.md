@@ -53,7 +53,7 @@ A lead counts as run if a test or a script tried it.
 - **Only read:** an HTTPS response with no length and no `close_notify`. It may be cut off before a `failed`, so `unknown` is right.
 - The webhook without a start record did not recur, and its cause is still unknown. Four clusters of seven real nodes had 16 drains of a follower, each beside a leader's
   pause of 0.2 to 2.5 s. All 1,920 webhooks, one for each household, were sent once.
-- The lead about a [failed driver](bugs/failed-driver-leaves-stale-removals.md) was a bug. No tester has read its fix.
+- The suspicion about a [failed driver](bugs/failed-driver-leaves-stale-removals.md) was a bug. No tester has read its fix.
 
 ## Node
 

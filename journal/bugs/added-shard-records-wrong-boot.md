@@ -1,8 +1,8 @@
 # An added shard's map named the wrong boot of a voter
 
-- **Found by:** simulator seeds 990058052 and 994006787, and a lead from reading the code.
+- **Found by:** simulator seeds 990058052 and 994006787, and a suspicion from reading the code.
 - **How it showed:** Beside a dead node, an idle node was safe to stop and restarted while a delayed addition committed. Both became
-  voters of the new shard, which got no leader. In a simulation of the lead, an emptied voter revived the shard from an outdated replica.
+  voters of the new shard, which got no leader. In a simulation of that case, an emptied voter revived the shard from an outdated replica.
   In the second seed the addition waited 2.2 s for its commit. Three of five voters restarted in that time, two without a stored map.
   Those two counted as emptied, and each waited for the other's replica, with every node up.
 - **Cause:** The metadata leader recorded the boot that it had last heard: one that had just ended, or none.

@@ -1,6 +1,6 @@
 # The test of reads during a replica's move could block itself
 
-- **Found by:** the lead model, in 1 of 8 runs of the suite.
+- **Found by:** a model developer, in 1 of 8 runs of the suite.
 - **How it showed:** `reads_are_repeated_at_the_next_leader_when_their_replica_moves` timed out. In a hung run the drain had ended, and the
   node's `raft-snapshot` thread waited in the `open` of the test's FIFO.
 - **Cause:** The test replaces a log by a FIFO until the replica is removed. If the drained leader began a snapshot before it handed over,

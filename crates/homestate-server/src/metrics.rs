@@ -1,4 +1,4 @@
-//! Prometheus metrics. `docs/operations.md` lists them, and `deploy/` has a dashboard and alerts.
+//! Prometheus metrics. `deploy/` has a dashboard and alerts.
 
 use std::sync::{Arc, OnceLock};
 

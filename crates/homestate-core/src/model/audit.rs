@@ -22,7 +22,7 @@ pub struct ActionAudit {
     /// By the clock of the gate or of the device that decided.
     pub decided_at_ms: Option<i64>,
     pub reads: Vec<AuditedRead>,
-    /// The reads beyond about 16 KiB, and those of unreadable scopes.
+    /// The reads beyond the first 1 KiB, and those of unreadable scopes.
     pub omitted_read_count: usize,
     /// Other replicas than the submitter have it only up to 8 KiB, and only for an approval or the cloud executor.
     pub payload: Option<JsonText>,

@@ -4,22 +4,31 @@ use serde::{Deserialize, Serialize};
 
 use super::DeviceKind;
 
+/// `docs/fleet-runner.md` defines the variants that have no comment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Metric {
     ReconnectExcessMs,
     HeldDecisionExcessMs,
+    /// `reconnect_excess_ms` for an added device, from the end of its enrollment.
     BootstrapExcessMs,
     GateExcessMs,
     PropagationExcessMs,
     EscrowUpdateExcessMs,
+    /// The online devices' shares, divided by the smaller of their unspent targets and the escrow that is neither spent
+    /// nor reserved for unreachable devices.
     EscrowCoverage,
     UploadAmplification,
     DownloadAmplification,
+    /// Allocated bytes divided by current keys and values, unsent writes, held actions and 1 MB per household.
     StorageAmplification,
+    /// From the start of an empty server until the cluster is healthy.
     ReplicaRepairS,
+    /// From the restart of all servers until each online device has caught up.
     ServiceRecoveryS,
+    /// The share of first reconnects that are unfinished when the measured phase ends.
     ReconnectIncompleteShare,
+    /// Bytes in both directions for a reconnect with no required bytes.
     EmptySessionBytes,
     ServerCpuMsPerReconnect,
 }

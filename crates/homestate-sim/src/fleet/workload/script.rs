@@ -107,8 +107,11 @@ pub enum FaultKind {
     ReplaceServer,
     PauseServer,
     PartitionServers,
+    /// Adds `delay_ms` to the server's `links`.
     SlowServer,
+    /// Loses `loss_share` of the packets on its `links`.
     LossyServer,
+    /// Drops one `direction` of its `links`.
     CutServer,
     SlowDisk,
     DropReplies,

@@ -11,5 +11,5 @@ No second model has checked these changes.
 | The intact holder of a write | **Looser.** A leaf does not count for a write that a gap has lost |
 | A token with a lost write | **Looser.** A leaf after a gap must refuse it, as a repaired store does. Before, it had to accept it |
 | A surviving write of a damaged leaf | **Looser.** It need not return if the leaf unsubscribed from it after the repair |
-| The search for erased bytes after a gap | **Looser.** It omits an erasure whose record the final log lacks (seed 2700002316) |
+| The search for erased bytes after a gap | **Looser.** It omits an erasure whose record the final log lacks, unless an intact full replica had that at the gap (seed 2700002316) |
 | The search for erased and private bytes | It omits the compressed bytes of a frame whose content it searches |

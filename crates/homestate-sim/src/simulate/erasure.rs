@@ -66,6 +66,8 @@ pub struct Erasures {
     puts: Vec<Put>,
     erasures: Vec<Erasure>,
     scopes: Vec<ScopeRecord>,
+    /// The key of each record that a full replica had at a gap, with its device.
+    reportable_records: Vec<(DeviceId, String)>,
 }
 
 impl Erasures {
@@ -221,6 +223,15 @@ impl Household {
         Ok(())
     }
 
+    /// Call it at a gap.
+    pub(super) fn record_reportable_erasures(&mut self) -> Result<()> {
+        for device in self.devices.iter().filter(|device| !device.store.is_leaf() && !device.store.is_repairing()) {
+            let items = device.store.read(|view| Ok(view.list_items(erasure::RECORD_PREFIX, None, usize::MAX)?))?;
+            self.history.erasures.reportable_records.extend(items.into_iter().map(|item| (device.get_id(), item.key)));
+        }
+        Ok(())
+    }
+
     /// Call it before each step of the connections.
     pub(super) fn record_put_progress(&mut self, cloud: &mut Cloud) {
         if self.history.erasures.puts.is_empty() {
@@ -240,10 +251,16 @@ impl Household {
 
     /// Records the history of the erasable keys, and searches each store for the values that it must not have.
     pub(super) fn check_erasures(&mut self, cloud: &mut Cloud) -> Result<()> {
-        let Erasures { puts, erasures, .. } = std::mem::take(&mut self.history.erasures);
+        let Erasures { puts, erasures, reportable_records, .. } = std::mem::take(&mut self.history.erasures);
         let is_lossy = LOSSY_KINDS.iter().any(|kind| self.kinds.contains(*kind));
         // A gap can lose an erasure's record. The values that a store reports as retired then leave the files as deleted ones do.
-        let is_lost = |erasure: &Erasure| self.history.has_archive_gap && !has_record(cloud, self.id, &erasure.request);
+        let is_lost = |erasure: &Erasure| {
+            let key = build_record_key(&erasure.request);
+            let mut holders = reportable_records.iter().filter(|(_, held)| *held == key);
+            self.history.has_archive_gap
+                && !has_record(cloud, self.id, &key)
+                && holders.all(|(device, _)| self.may_have_forgotten(*device))
+        };
         let confirmed = erasures.iter().filter(|erasure| erasure.end_ns.is_some() && !is_lost(erasure));
         let prefixes = Vec::from_iter(confirmed.map(|erasure| erasure.name_prefix.clone()));
         // A put that a fault has lost may stay in a store that relayed it.
@@ -294,13 +311,16 @@ impl Household {
     }
 }
 
-/// Reports whether the current log of `household` has the record of `request`.
-fn has_record(cloud: &Cloud, household: HouseholdId, request: &erasure::Request) -> bool {
-    let key = match request {
+fn build_record_key(request: &erasure::Request) -> String {
+    match request {
         erasure::Request::Erase { id, .. } => format!("{}{id:016x}", erasure::RECORD_PREFIX),
         erasure::Request::DeleteScope(id) => format!("{}scope-{id}", erasure::RECORD_PREFIX),
         other => panic!("the simulator sends no {other:?}"),
-    };
+    }
+}
+
+/// Reports whether the current log of `household` has a write of `key`.
+fn has_record(cloud: &Cloud, household: HouseholdId, key: &str) -> bool {
     let mut records = cloud.cluster.reference.households[&household].appends.iter().flat_map(|append| &append.records);
     records.any(|record| record.iter_entries().any(|(_, entry)| entry.header.key == key))
 }

@@ -165,6 +165,7 @@ impl Scenario {
         self.restore_scope(RestoreScope::ClusterWithGap)?;
         for household in &mut self.households {
             household.record_gap(&mut self.cloud)?;
+            household.record_reportable_erasures()?;
             // The cloud service reports nothing, so the hold ends without the decisions that no store has received.
             household.record_waiver(&mut self.cloud, Some(homestate::DeviceId::CLOUD), false)?;
         }

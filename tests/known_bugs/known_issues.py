@@ -22,7 +22,8 @@ PAGE_FOOTER = """
 These have no script yet:
 
 - After a gap in the archive and an override, a [leaf's](../journal/leaves.md#open) overwrite can leave a conflict.
-- Some [simulated histories](../journal/simulator.md) fail for an unknown cause.
+- After a restore, a repaired store's put that preceded an erasure can return without a flag.
+- About one in 2,000 [simulated histories](../journal/simulator.md#all-features-together) with all features fails.
 """
 
 

@@ -116,6 +116,12 @@ fn two_repairs_during_a_restore_hold_end_in_time() {
 }
 
 #[test]
+#[ignore = "open: a put that restores had lost returns from a repaired store after an erasure, and is not flagged"]
+fn put_that_a_repair_reports_after_an_erasure_is_flagged() {
+    assert_eq!(run_seeds(2640000849, 1, 1, &Options { all_features: true, ..Options::default() }).failures, [].into());
+}
+
+#[test]
 fn rounds_that_are_full_after_one_step_violate_no_promise() {
     let summary = run_seeds(0, 40, 2, &Options { max_round_bytes: Some(NonZeroU64::MIN), ..Options::default() });
     assert_eq!((summary.seed_count, summary.violation_count), (40, 0), "{:#?}", summary.failures);

@@ -81,6 +81,18 @@ impl Browser {
             format!("boolean(({xpath})[1][not(@aria-disabled)])")
         );
         wait_until("the button is enabled", || self.evaluate(&is_enabled) == true);
+        // A render can disable a moved button again before the click arrives. A user then clicks once more.
+        self.evaluate(
+            "addEventListener('click', ({ target }) => {
+                const button = target.closest('[aria-disabled]');
+                if (!button) return;
+                new MutationObserver((_, observer) => {
+                    if (button.hasAttribute('aria-disabled')) return;
+                    observer.disconnect();
+                    button.click();
+                }).observe(button, { attributes: true });
+            }, { capture: true, once: true })",
+        );
         self.session.post(&format!("element/{}/click", self.find_element(xpath)), json!({}));
     }
 

@@ -80,12 +80,38 @@ A first run of seed 12 ended with an error of the recorder, which removed a stor
 | F | Two effects had no commit in the end | As finding C below: an override after both the cloud and the only store had lost the commits. Each had been answered as committed, and neither ran twice | The checks of effects and charges now allow the case that the check of decisions already did |
 | G | Nine actions committed before their `not_before`, by up to 1.9 s | A node was paused within a batch of events, and compared the packets that arrived during the pause with the time from before it. Cluster time stepped ahead by 0.9 times the pause, and took ten times as long to fall back. The simulator pauses a node only between steps | Fixed: the time is read after each packet is dequeued. `paused_node_does_not_advance_cluster_time` |
 | H | An acknowledged write was lost, and an effect had no commit | The cloud lost both while its archive was unreachable, and their only store was truncated at the same time. The repair reported an incomplete loss, and the hold was overridden | The checker had started the store's loss window at a sync that the restore lost too. It now starts with the cloud's, only if the two overlap, and the loss must still be reported |
-| I | In the `overlap` household a write was lost, and so were the record and the write of one of a group's two commits | A restore without the archive lost them, 20 overwrites damaged their only store at the same time, and the hold was overridden. The repair reported an incomplete loss, and the device still answers `committed` for both actions | Outside the fault model, as H. **The checks still report it**: the write preceded the backup but reached the cloud after it, the first answer came 6 ms after the cloud's window, and the check of groups knows no override. Whether a repair should restore a group whole or not at all is open |
+| I | In the `overlap` household a write was lost, and so were the record and the write of one of a group's two commits | A restore without the archive lost them, 20 overwrites damaged their only store at the same time, and the hold was overridden. The repair reported an incomplete loss, and the device still answers `committed` for both actions | Outside the fault model, as H. [The checks now allow exactly this](#a-partial-group) |
 
 After an explicit `cluster bootstrap`, the empty cluster still answers 404 until its restore starts, because nothing tells it from a new one.
 
 Not covered: power loss with unsynced writes, wrong clocks, purges and other work that takes days, S3, MCP, the bindings, upgraded data, `--accept-loss`, a
 restore of a guard's files, `scope delete`, the removal of a member with devices, a JWKS URL, and more than six households at once.
+
+## A partial group
+
+A second model, which wrote neither the product nor the recorder, judged finding I from its record and the code.
+
+| Part | Judgement |
+|---|---|
+| The combination | The fault model covers a restore only without an override, and says that a store which loses data before its report needs one. So did 0.3.0's |
+| The write | The loss report names its version and key. The restore lost the cloud's copy, and the damage the device's |
+| The partial group | It is visible, already during the hold: the restored cloud listed one commit 7 s before the override. The rest of a damaged transaction stays, as 0.3.0 documented before it had groups. The lost commit's spend is not charged |
+| Its effects | None ran in the record. A pending effect becomes `unknown` when the hold ends, and the gate starts none unless it has a successful record of each earlier action of the group. Effects that ran before the restore stay done |
+| The device's answer | `committed`, from its guard, with a detail that says that the record and the writes are lost. So a resubmission commits nothing again |
+
+No promise is broken, and the repair is unchanged: discarding the intact records would lose the charges and outcomes of effects that have run.
+`group_that_loses_records_needs_an_override_and_repeats_or_reorders_no_effect` destroys each page of a store in turn, after a restore at each of
+six steps of a group with device effects. Two of those cases leave a partial group.
+
+The recorder still schedules the combination, because a loss must still be reported, and no effect may repeat or run out of order. Three checks changed:
+
+| Check | Now |
+|---|---|
+| Lost writes | If a restore lost the sync at which a store's window starts, and its hold was overridden, the window starts at the last sync that the cloud has kept |
+| Final decisions | The gate's time of a decision must be in the windows of both the cloud and the store. It was the time of the answer, which also waived an earlier decision |
+| Whole groups | A part may be missing only if that time is in the cloud's window and in one of damage to the submitter's store, and an override followed |
+
+In this combination the checks would still report the write of an action whose record is lost, although the docs allow it. No run has shown that.
 
 ## Before the features of this release
 

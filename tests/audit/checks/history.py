@@ -16,6 +16,10 @@ def has_one_epoch(event: Event) -> bool:
     return bool(event["epoch"] == event["end_epoch"])
 
 
+def has_overlap(first: Event, second: Event) -> bool:
+    return bool(first["start"] <= second["end"] and first["end"] >= second["start"])
+
+
 def describe_event(event: Event) -> str:
     return f"{event['client']} from {event['start']:.3f} to {event['end']:.3f}"
 
@@ -38,13 +42,30 @@ class History:
         )
 
     def extend_loss_window(self, window: Event) -> Event:
-        """A store's window starts at a sync. If a concurrent restore has lost that sync, the cloud's start applies."""
-        restores = self.events["restore"]
-        if any(window["end"] >= restore["start"] and window["start"] <= restore["end"] for restore in restores):
-            for other in self.events["loss_window"] if window["fault"] in ("restore_store", "damage_store") else []:
+        """A store's window starts at a sync. If a concurrent restore has lost that sync, the cloud's start applies.
+
+        If that restore's hold was overridden, the store's last sync that the cloud has kept applies instead, because
+        a write may precede the cloud's window and be uploaded within it.
+        """
+        restores = [restore for restore in self.events["restore"] if has_overlap(restore, window)]
+        if restores and window["fault"] in ("restore_store", "damage_store"):
+            for other in self.events["loss_window"]:
                 if other["replica"] == CLOUD and other["start"] <= window["start"] <= other["end"]:
+                    if any(window["start"] < e["time"] <= restores[-1]["end"] for e in self.events["override"]):
+                        return window | {"start": self.get_retained_sync_time(window["replica"], other["start"])}
                     return window | {"start": other["start"]}
         return window
+
+    def get_retained_sync_time(self, replica: str, deadline: float) -> float:
+        """Returns the start of the last complete sync of `replica` before `deadline` that no restore has lost."""
+        cloud_windows = [window for window in self.events["loss_window"] if window["replica"] == CLOUD]
+        start_times = [
+            sync["start"]
+            for sync in self.events["sync"]
+            if sync["replica"] == replica and sync["is_complete"] and not sync["is_peer"] and sync["end"] < deadline
+            if not any(has_overlap(sync, window) for window in cloud_windows)
+        ]
+        return float(max(start_times, default=deadline))
 
     @cached_property
     def owner_final(self) -> Event:
@@ -107,13 +128,26 @@ class History:
 
     def is_cluster_empty(self, event: Event) -> bool:
         """Returns whether the operator had bootstrapped a new cluster, and not yet restored it."""
-        return any(event["start"] <= e["end"] and event["end"] >= e["start"] for e in self.events["empty_cluster"])
+        return any(has_overlap(event, interval) for interval in self.events["empty_cluster"])
+
+    def is_interval_waived(self, replica: str, start: float, end: float, fault: str | None = None) -> bool:
+        """An override waives the finality of what the cloud has lost, and `replica` too, by `fault` if it is given."""
+        is_overridden = any(override["time"] > end for override in self.events["override"])
+        windows = self.find_loss_window(CLOUD, start, end), self.find_loss_window(replica, start, end, fault)
+        return is_overridden and all(windows)
+
+    def is_status_waived(self, replica: str, status: Json, fault: str | None = None) -> bool:
+        """Returns whether the gate decided `status` at a time that is waived for its submitter `replica`."""
+        if status["decided_at_ms"] is None:
+            return False
+        time = (status["decided_at_ms"] - self.get_wall_time_ms(0)) / 1000
+        return self.is_interval_waived(replica, time, time, fault)
 
     def is_decision_waived(self, decision: Event) -> bool:
-        """An override waives the finality of a decision that both the cloud and the device have lost."""
-        start, end = decision["start"], decision["end"]
-        is_overridden = any(override["time"] > end for override in self.events["override"])
-        return is_overridden and all(self.find_loss_window(name, start, end) for name in (CLOUD, decision["replica"]))
+        """The time of the answer applies only if the status lacks the time of the gate's decision."""
+        if decision["status"]["decided_at_ms"] is None:
+            return self.is_interval_waived(decision["replica"], decision["start"], decision["end"])
+        return self.is_status_waived(decision["replica"], decision["status"])
 
     def is_commit_waived(self, request_id: str) -> bool:
         """An override waives only gated device effects. Webhooks and escrow stay safe."""
@@ -125,7 +159,9 @@ class History:
             return False
         # The submitter's first answer may be a later one from its guard, so the effect dates the commit too.
         times = [effect["time"] for effect in self.effects[request_id]]
-        return any(map(self.is_decision_waived, [decision, *(decision | {"start": t, "end": t} for t in times)]))
+        return self.is_decision_waived(decision) or any(
+            self.is_interval_waived(decision["replica"], t, t) for t in times
+        )
 
     def may_lose_write(self, event: Event, *faults: str) -> bool:
         """Returns whether one of `faults`, by default any, may have destroyed the only copy of `event`'s data."""

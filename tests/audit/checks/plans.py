@@ -2,9 +2,17 @@
 
 import math
 
-from ..record import group_events
+from ..record import Event, group_events
 from ..values import get_value_ids
 from .history import History, Violations, describe_event, summarize_status
+
+
+def may_lose_part_of_group(history: History, members: list[Event]) -> bool:
+    """A repair returns only the intact records of a commit that the cloud has lost. A rollback loses all or none."""
+    replica = members[0]["replica"]
+    request_ids = [member["action"]["request_id"] for member in members]
+    statuses = [history.final_actions[request_id] for request_id in request_ids if request_id in history.commits]
+    return any(history.is_status_waived(replica, status, "damage_store") for status in statuses)
 
 
 def check_groups_are_atomic(history: History) -> Violations:
@@ -14,7 +22,7 @@ def check_groups_are_atomic(history: History) -> Violations:
     submissions = [submission for submission in history.submissions.values() if submission.get("group_id")]
     for group_id, members in group_events(submissions, "group_id").items():
         are_committed = [member["action"]["request_id"] in history.commits for member in members]
-        if any(are_committed) != all(are_committed):
+        if any(are_committed) != all(are_committed) and not may_lose_part_of_group(history, members):
             yield f"only a part of {group_id} is committed: {are_committed}"
 
 

@@ -58,3 +58,48 @@ def test_override_waives_only_commits_of_gated_device_effects() -> None:
         if history.is_commit_waived(request_id):
             waived_kinds.add((submission["action"]["executor"], status["consistency"]))
     assert waived_kinds == {("device", "gated")}
+
+
+@pytest.mark.parametrize(
+    ("store_fault", "cloud_offset_s", "is_overridden", "is_allowed"),
+    [
+        ("damage_store", 0, True, True),
+        ("damage_store", 0, False, False),
+        ("damage_store", 2, True, False),
+        ("restore_store", 0, True, False),
+        (None, 0, True, False),
+    ],
+)
+def test_partial_group_needs_a_lost_commit_and_damage_and_an_override(
+    store_fault: str | None, cloud_offset_s: float, is_overridden: bool, is_allowed: bool
+) -> None:
+    history = History(load_events())
+    request_id, submission, status = next(
+        commit for commit in history.iterate_commits("group") if commit[1]["replica"] in history.finals.keys() - {CLOUD}
+    )
+    time = (status["decided_at_ms"] - history.get_wall_time_ms(0)) / 1000
+    for final in history.finals.values():
+        final["actions"].pop(request_id, None)
+    append_event(history, "loss_window", replica=CLOUD, fault="restore", start=time - 1 + cloud_offset_s, end=time + 3)
+    if store_fault:
+        append_event(history, "loss_window", replica=submission["replica"], fault=store_fault, start=0, end=math.inf)
+    if is_overridden:
+        append_event(history, "override", time=math.inf)
+    history = History(list(itertools.chain(*history.events.values())))
+    assert bool(list(CHECKS["plans.groups_are_atomic"](history))) != is_allowed
+
+
+@pytest.mark.parametrize(("is_overridden", "expected_start"), [(True, 3), (False, 10)])
+def test_overridden_loss_window_starts_at_the_last_retained_sync(is_overridden: bool, expected_start: float) -> None:
+    history = History([])
+    for start, is_complete in ((1, True), (3, True), (5, False), (7, True), (9.5, True), (12, True)):
+        append_event(
+            history, "sync", replica="phone", start=start, end=start + 1, is_complete=is_complete, is_peer=False
+        )
+    append_event(history, "loss_window", replica=CLOUD, fault="restore", start=6.5, end=8.5)
+    append_event(history, "loss_window", replica=CLOUD, fault="restore", start=10, end=15)
+    append_event(history, "restore", start=6, end=30)
+    if is_overridden:
+        append_event(history, "override", time=25)
+    window = {"replica": "phone", "fault": "damage_store", "start": 12, "end": 20}
+    assert history.extend_loss_window(window)["start"] == expected_start

@@ -6,6 +6,7 @@ mod lost_counters;
 mod lost_decisions;
 mod lost_markers;
 mod lost_watches;
+mod partial_groups;
 mod repeated_restores;
 mod rewound_stores;
 mod superseded_values;

@@ -27,8 +27,12 @@ use tokio::sync::oneshot;
 
 use crate::config::AdmissionConfig;
 
-/// One grant in this many serves the classes in reverse order, so that none starves.
+/// One grant in this many serves the classes in reverse order.
 const REVERSE_GRANT_INTERVAL: u64 = 4;
+/// A class that has waited for this many grants goes first, so that none starves between two busy ones.
+const MAX_SKIPPED_GRANT_COUNT: u64 = 64;
+/// Urgent handshakes leave this fraction (1/n) of the queue to foreground ones.
+const FOREGROUND_QUEUE_DIVISOR: usize = 8;
 /// From a quarter of `max_bulk_waiter_count` on, one grant in this many starts a handshake. A reconnect takes about
 /// that many grants.
 const BUSY_HANDSHAKE_INTERVAL: u64 = 8;
@@ -84,6 +88,8 @@ struct State {
     upload_byte_count: usize,
     waiters: [VecDeque<oneshot::Sender<Permit>>; CLASSES.len()],
     grant_count: u64,
+    /// By class: `grant_count` when it was last served, or began to wait.
+    wait_start_counts: [u64; CLASSES.len()],
 }
 
 impl State {
@@ -155,9 +161,17 @@ impl Admission {
     fn enqueue(self: &Arc<Self>, class: Class) -> oneshot::Receiver<Permit> {
         let (sender, receiver) = oneshot::channel();
         let mut state = self.state.lock();
+        if state.waiters[class as usize].is_empty() {
+            state.wait_start_counts[class as usize] = state.grant_count;
+        }
         state.waiters[class as usize].push_back(sender);
-        if state.count_waiting_handshakes() > self.get_max_waiting_handshakes() {
-            let _oldest = HANDSHAKE_START_CLASSES.iter().find_map(|class| state.waiters[*class as usize].pop_front());
+        let max_count = self.get_max_waiting_handshakes();
+        if state.count_waiting_handshakes() > max_count {
+            let _oldest = HANDSHAKE_START_CLASSES.into_iter().find_map(|class| {
+                let min_count = if class == Class::HandshakeStart { max_count / FOREGROUND_QUEUE_DIVISOR } else { 0 };
+                let waiters = &mut state.waiters[class as usize];
+                if waiters.len() > min_count { waiters.pop_front() } else { None }
+            });
         }
         self.grant_permits(state);
         receiver
@@ -249,6 +263,9 @@ impl Admission {
         if !state.grant_count.is_multiple_of(self.get_handshake_interval(state)) {
             classes.sort_by_key(|class| class.is_throttled());
         }
+        classes.sort_by_key(|class| {
+            state.grant_count - state.wait_start_counts[*class as usize] < MAX_SKIPPED_GRANT_COUNT
+        });
         // An upload is already in memory, and running it is what frees its bytes.
         let adds_bytes = |class| matches!(class, Class::SmallCatchUp | Class::Download);
         // Even a reversed grant serves a foreground handshake first.
@@ -270,6 +287,7 @@ impl Admission {
             if let Some(waiter) = waiter.filter(|waiter| !waiter.is_closed()) {
                 state.free_permit_count -= 1;
                 state.grant_count += 1;
+                state.wait_start_counts[class as usize] = state.grant_count;
                 // A permit that is not delivered is dropped, which takes the lock.
                 MutexGuard::unlocked(&mut state, || drop(waiter.send(Permit(self.clone()))));
             }
@@ -328,6 +346,24 @@ mod tests {
         let count_grants =
             |indexes: std::ops::Range<usize>| grants[..40].iter().filter(|index| indexes.contains(index)).count();
         assert_eq!([200..400, 400..430].map(count_grants), [10, 30]);
+    }
+
+    #[test]
+    fn urgent_handshakes_and_downloads_starve_no_other_class() {
+        for limit in [100, 10_000] {
+            let others = vec![HandshakeStart, SmallCatchUp, Upload];
+            let classes = [others, vec![Download; 200], vec![UrgentHandshake; 200]].concat();
+            let grants = list_grants(&build_admission(limit), &classes);
+            assert_eq!(grants[..100].iter().filter(|index| **index < 3).count(), 3, "limit {limit}: {grants:?}");
+        }
+    }
+
+    #[test]
+    fn full_queue_of_urgent_handshakes_admits_a_foreground_one() {
+        let admission = build_admission(100);
+        let limit = admission.get_max_waiting_handshakes();
+        let grants = list_grants(&admission, &[vec![UrgentHandshake; limit], vec![HandshakeStart]].concat());
+        assert!(grants.contains(&limit) && !grants.contains(&0));
     }
 
     #[test]

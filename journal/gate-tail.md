@@ -36,6 +36,13 @@ The second row's "before" also lacks the first change.
 |---|---|
 | An online device's new connection shared a queue with the returning devices | A device that was caught up within 20 s and has something to send offers `homestate-urgent` in ALPN. Those handshakes go first, in up to three of four grants, and are shed last |
 
+Both changes could starve work at first:
+
+| Case | Before | Change |
+|---|---|---|
+| Urgent handshakes and downloads both keep waiting | They took every grant, so no upload, small catch-up or foreground handshake got one | A class that has waited for 64 grants goes first. Foreground handshakes keep an eighth of a full queue |
+| A second node fails while the first catches up | The appends in the window's queue stayed there: 33 of 48 shards had committed after 3 s, at a round trip of 100 ms in the simulation | A leader without a live quorum sends them at its next tick |
+
 A node that no longer needs a peer now says so. Before, that peer reported it as lost.
 
 Two designs of the window failed:

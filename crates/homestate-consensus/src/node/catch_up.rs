@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use super::{Lane, Message, context::Context, replicas::Replicas};
+use super::{Lane, Message, context::Context, replica::Replica, replicas::Replicas};
 use crate::{ReplicaId, ShardId};
 
 /// The window halves while the round trip exceeds its recent minimum by this much.
@@ -52,6 +52,20 @@ impl CatchUpWindow {
             (self.extra_count, self.reply_count) = (self.extra_count / 2, 0);
         } else if !self.waiting.is_empty() && self.reply_count > self.extra_count {
             (self.extra_count, self.reply_count) = (self.extra_count + 1, 0);
+        }
+    }
+}
+
+impl Replica {
+    /// Sends the waiting appends outside the window if the live followers no longer form a quorum.
+    pub fn send_appends_needed_for_quorum(&mut self, context: &mut Context) {
+        if self.membership.has_quorum(|voter| self.is_member_ready(voter)) {
+            return;
+        }
+        for (id, follower) in &mut self.followers.by_id {
+            if let Some(message) = follower.waiting_append.take() {
+                context.send_on_lane(id.get_node(), Lane::Background, Message::Raft(*message));
+            }
         }
     }
 }

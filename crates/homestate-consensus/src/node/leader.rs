@@ -141,6 +141,7 @@ impl Replica {
         for id in followers {
             is_active |= self.followers.tick(&mut self.raft, id, context);
         }
+        self.send_appends_needed_for_quorum(context);
         is_active | self.tick_reconfiguration(context)
     }
 }

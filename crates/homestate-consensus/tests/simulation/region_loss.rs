@@ -134,3 +134,24 @@ fn catch_up_of_a_returning_region_causes_no_failover() {
     assert!(outcome.term_count <= 81 / 3 + 1 && outcome.max_wait_ms < 1_000, "{outcome:?}");
     assert!(status.healthy && status.leaders_settled, "{status:?}");
 }
+
+#[test]
+fn queued_catch_up_is_sent_at_once_when_the_quorum_needs_its_follower() {
+    const SHARD_COUNT: u32 = 96;
+    let mut world = World::start(1, 3, SHARD_COUNT, Options::default());
+    world.run_for(15_000);
+    world.kill_node(3);
+    world.run_for(2_000);
+    (0..SHARD_COUNT).for_each(|shard| _ = world.commit_entry(shard, 100 << 10));
+    world.network.node_delays_ms.insert(3, 100);
+    world.start_node(3);
+    world.run_for(500);
+    let leaders = (0..SHARD_COUNT).map(|shard| (shard, world.get_leader(shard)));
+    let leaders: Vec<_> = leaders.filter(|(_, leader)| leader.node == 1).collect();
+    world.kill_node(2);
+    let request_ids: Vec<_> =
+        leaders.iter().map(|&(shard, leader)| world.propose(shard, leader, 100, Priority::Interactive)).collect();
+    world.run_for(1_000);
+    let commit_count = request_ids.iter().filter(|id| matches!(world.replies.get(id), Some(Ok(_)))).count();
+    assert!(leaders.len() >= 32 && commit_count == leaders.len(), "{commit_count} of {} shards", leaders.len());
+}

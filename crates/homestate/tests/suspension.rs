@@ -91,6 +91,28 @@ async fn another_process_may_use_a_suspended_store() {
     assert!(phone.verify().unwrap().is_intact());
 }
 
+#[test]
+fn cached_documents_survive_neither_a_rollback_nor_a_suspension() {
+    let fixture = Fixture::new();
+    drop(fixture.create_device("phone", 1));
+    let store = fixture.open_store("phone").unwrap();
+    let read_document = || store.read(|transaction| transaction.read_document::<u8>("test/count")).unwrap();
+    assert_eq!(read_document(), None);
+    let result = store.write(|transaction| {
+        transaction.write_document("test/count", &1u8)?;
+        Err::<(), _>(Error::Suspended)
+    });
+    assert!(result.is_err());
+    assert_eq!(read_document(), None);
+
+    store.suspend_store().unwrap();
+    let extension = fixture.open_store("phone").unwrap();
+    extension.write(|transaction| transaction.write_document("test/count", &2u8)).unwrap();
+    drop(extension);
+    store.resume_store().unwrap();
+    assert_eq!(read_document(), Some(2));
+}
+
 #[tokio::test]
 async fn a_device_does_not_resume_on_the_store_of_another() {
     let fixture = Fixture::new();

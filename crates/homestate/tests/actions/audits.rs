@@ -117,6 +117,18 @@ fn detail_ends_with_the_record_and_is_bounded() {
 }
 
 #[test]
+fn reads_that_share_a_prefix_are_audited_unchanged_and_bounded() {
+    let mut world = World::create_with_shares([0; 3]);
+    let keys = Vec::from_iter((0..1000).map(|index| format!("memory/{index:020}")));
+    let reads = keys.iter().map(|key| world.get_store(LAPTOP).get(key).unwrap().token);
+    world.submit_and_sync(LAPTOP, Action { reads: reads.collect(), ..build_booking("trip", 1) });
+    let ActionAudit { reads, omitted_read_count, .. } = audit(&world, LAPTOP, "trip");
+    // A read takes at least 6 bytes, and the limit is 1 KiB.
+    assert!((100..=1024 / 6).contains(&reads.len()), "{} reads", reads.len());
+    assert!(reads.iter().map(|read| &read.key).eq(&keys[..1000 - omitted_read_count]));
+}
+
+#[test]
 fn refusal_and_contested_commit_name_their_authors_whoever_writes_later() {
     let mut world = World::create_with_shares([0; 3]);
     let plan = |world: &World, request_id| Action {

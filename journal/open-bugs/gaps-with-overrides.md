@@ -10,3 +10,12 @@ from 2700002000 failed, on the sources of 5310c74e before their last rebase. Lat
 | 2700002568 | Two replicas differ only in a write's `read_position` |
 | 2700002641 | A reloaded leaf lacks a delete that had no position. It probably relayed that, and has left it to its author |
 | 2700002097, 2700002453 | Not traced. In the first, a commit ends without an outcome |
+
+With `--kinds restore-cycle,archive-gap,service,enrollment,leaves`, 3 of 2,100 seeds failed (600 from 7310000 and 1,500 from 7320000), on the sources of 54bd7968
+before their last rebase. None repeats a webhook. Each has at least two gaps, and only its history was read.
+
+| Seed | Finding |
+|---|---|
+| 7320354 | A commit of the cloud service is not contested by a concurrent put. The second gap also hid two devices |
+| 7321017 | A leaf lacks a put of a device that a gap had hidden |
+| 7321313 | A leaf's delete was purged, and then lost in a gap. The deleted value returns, so the checker may lack a limit |

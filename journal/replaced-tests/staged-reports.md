@@ -1,6 +1,6 @@
 # Staged reports, and the checks of gaps
 
-No second model has checked these changes.
+A second model has [checked these changes](release-review.md).
 
 | Replaced test or check | Change |
 |---|---|

@@ -42,6 +42,7 @@ Both changes could starve work at first:
 |---|---|---|
 | Urgent handshakes and downloads both keep waiting | They took every grant, so no upload, small catch-up or foreground handshake got one | A class that has waited for 64 grants goes first. Foreground handshakes keep an eighth of a full queue |
 | A second node fails while the first catches up | The appends in the window's queue stayed there: 33 of 48 shards had committed after 3 s, at a round trip of 100 ms in the simulation | A leader without a live quorum sends them at its next tick |
+| One node has a full disk while another catches up | Each append that the first dropped occupied the window for 500 ms, so a catch-up of 0.6 s took 17.6 s in the simulation | The window sends such a node nothing |
 
 A node that no longer needs a peer now says so. Before, that peer reported it as lost.
 

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use super::{Lane, Message, context::Context, replica::Replica, replicas::Replicas};
-use crate::{ReplicaId, ShardId};
+use crate::{METADATA_SHARD, ReplicaId, ShardId};
 
 /// The window halves while the round trip exceeds its recent minimum by this much.
 const MAX_QUEUE_DELAY_MS: u64 = 50;
@@ -77,7 +77,10 @@ impl Replicas {
             && let Some((shard, id)) = context.catch_ups.waiting.pop_front()
         {
             let follower = self.get_mut(&shard).and_then(|replica| replica.followers.by_id.get_mut(&id));
-            if let Some(message) = follower.and_then(|follower| follower.waiting_append.take()) {
+            // A node with a full disk drops the append without a reply, so it would occupy the window until its timeout.
+            if let Some(message) = follower.and_then(|follower| follower.waiting_append.take())
+                && (shard == METADATA_SHARD || !context.has_full_disk(id.get_node()))
+            {
                 context.catch_ups.sent_times_ms.insert((shard, id), context.get_now_ms());
                 context.send_on_lane(id.get_node(), Lane::Background, Message::Raft(*message));
             }

@@ -155,3 +155,33 @@ fn queued_catch_up_is_sent_at_once_when_the_quorum_needs_its_follower() {
     let commit_count = request_ids.iter().filter(|id| matches!(world.replies.get(id), Some(Ok(_)))).count();
     assert!(leaders.len() >= 32 && commit_count == leaders.len(), "{commit_count} of {} shards", leaders.len());
 }
+
+#[test]
+fn follower_with_a_full_disk_delays_no_catch_up_of_another_node() {
+    const SHARD_COUNT: u32 = 240;
+    let options = Options { max_message_bytes: MAX_MESSAGE_BYTES, ..Options::default() };
+    let mut world = World::start(1, 5, SHARD_COUNT, options);
+    world.run_for(15_000);
+    let (mut shards, other_shards): (Vec<_>, Vec<_>) =
+        (0..SHARD_COUNT).partition(|shard| world.get_replica(5, *shard).is_some());
+    shards.retain(|shard| world.get_replica(4, *shard).is_none());
+    assert!(!shards.is_empty());
+    world.machines[&4].disk.state_machine.set_disk_full(true);
+    world.kill_node(5);
+    world.run_for(3_000);
+    for shard in [other_shards, shards.repeat(10)].concat() {
+        world.commit_entry(shard, 20 << 10);
+    }
+    world.run_for(3_000);
+    let last_indexes = Vec::from_iter(
+        shards.iter().map(|&shard| (shard, world.get_replica(world.get_leader(shard).node, shard).unwrap().last_index)),
+    );
+    let start_ms = world.now_ms;
+    world.start_node(5);
+    world.wait_until("the catch-up of node 5", 200, |world| {
+        last_indexes.iter().all(|&(shard, index)| world.get_replica(5, shard).is_some_and(|it| it.last_index >= index))
+    });
+    let duration_ms = world.now_ms - start_ms;
+    println!("{duration_ms} ms");
+    assert!(duration_ms <= 2_000, "{duration_ms} ms");
+}

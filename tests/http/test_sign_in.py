@@ -132,6 +132,7 @@ def test_invalid_tokens_are_refused_at_every_node(home: Household) -> None:
     tokens = {
         "expired": home.sign_token(exp=int(time.time()) - 1),
         "early": home.sign_token(nbf=int(time.time()) + 600),
+        "issued in milliseconds": home.sign_token(iat=int(time.time() * 1000)),
         "issuer": home.sign_token(iss="https://other.example.com"),
         "audience": home.sign_token(aud="other"),
         "role": home.sign_token(role="operator"),

@@ -97,6 +97,10 @@ pub(crate) fn get_auth_setting(node: &Node) -> Option<AuthSetting> {
     node.settings.get_setting::<SetAuth>(SIGN_IN_RECORD)?.auth
 }
 
+fn read_time_s() -> f64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64()
+}
+
 fn refuse_token(cause: impl std::fmt::Display) -> NodeError {
     NodeError::InvalidToken(cause.to_string())
 }
@@ -156,6 +160,10 @@ impl VerifiedToken {
     async fn verify_with(node: &Node, setting: Option<AuthSetting>, token: &[u8]) -> NodeResult<Self> {
         let setting = setting.ok_or_else(|| refuse_token("the cluster accepts no JWT before `cluster set-auth`"))?;
         let claims = decode_claims(&node.trust.key_cache, &setting, token).await?;
+        // Such a token would pass for one that was issued after any removal of its member.
+        if claims.iat.is_some_and(|issued_at_s| issued_at_s > read_time_s() + NOT_BEFORE_LEEWAY_S as f64) {
+            return Err(refuse_token("its `iat` is in the future, or is not in seconds"));
+        }
         homestate_net::validate_member(&claims.member).map_err(refuse_token)?;
         if claims.member == CLOUD_MEMBER {
             return Err(Error::PermissionDenied(format!("a token cannot act as the member {CLOUD_MEMBER:?}")).into());
@@ -164,8 +172,7 @@ impl VerifiedToken {
     }
 
     fn get_remaining_lifetime(&self) -> Duration {
-        let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
-        Duration::try_from_secs_f64((self.claims.exp - now_s).max(0.0)).unwrap_or(Duration::MAX)
+        Duration::try_from_secs_f64((self.claims.exp - read_time_s()).max(0.0)).unwrap_or(Duration::MAX)
     }
 
     /// Verifies the token again if it has expired, or if the setting has changed.

@@ -12,7 +12,7 @@ A run injects each of 21 cluster faults once, and takes 6 to 10 minutes. The top
 
 ## Promises and checks
 
-Each row is a module of `tests/audit/checks`. For each of their 82 checks, a test plants a violation in a real record and expects a report.
+Each row is a module of `tests/audit/checks`. For each of their 83 checks, a test plants a violation in a real record and expects a report.
 
 | Promise | Module | Checked in the record |
 |---|---|---|
@@ -35,7 +35,7 @@ Each row is a module of `tests/audit/checks`. For each of their 82 checks, a tes
 | Event feed | `event_feed` | Since the last reset it has every decision, outcome and `contested`, in order. No event is untrue or private. Only a restore resets it |
 | Sign-in | `sign_in` | A valid JWT is accepted. An expired, forged or foreign one and a removed member's are refused, after restores too. A signed-in member runs the whole workload |
 | Search | `search` | The hits are exactly the items with the word |
-| Witnesses, regions | `cluster` | During the loss of a node, zone or region, every shard recovers from restarts with any disk. No replica or witness leaves its placement. No existing household is denied, and no program crashes or stalls |
+| Witnesses, regions | `cluster` | During the loss of a node, zone or region, every shard recovers from restarts with any disk. No replica or witness leaves its placement. No existing household is denied, no intact store fails, and no program crashes or stalls |
 
 The checks allow a loss only inside a recorded window of a fault that destroys an only copy. Within a restore or such a window they
 accept any refusal, so P6 is not checked there. The search of files cannot see compressed bytes: it finds live keys in devices' stores, but found none on a node.
@@ -53,8 +53,8 @@ A restore without the archive may lose the service's writes and repeat webhooks,
 
 ## Runs with every feature
 
-At load averages of 80 to 240. R1 and R2 are release builds of 1a6e2cde and 6a23e3dd, and the others are development builds that have the fixes
-of D and E, and in 610a6952 that of G. Runs on R1 left out copied stores after the first. E was in every restore of a whole cluster on R1 and R2, and has had a check since seed 4.
+At load averages of 65 to 240. R1, R2 and R3 are release builds of 1a6e2cde, 6a23e3dd and d3f3cadc, and the others are development builds that have the fixes
+of D and E, and from 610a6952 on that of G. Runs on R1 left out copied stores after the first. E was in every restore of a whole cluster on R1 and R2, and has had a check since seed 4.
 
 | Seed | Build | Topology | Households | Reads | Item writes | Actions | Effects | Faults | Restores | Findings |
 |---|---|---|---|---|---|---|---|---|---|---|
@@ -70,6 +70,10 @@ of D and E, and in 610a6952 that of G. Runs on R1 left out copied stores after t
 | 12 | 1ed269a4 with the fix of E | `five` | 4 | 8,370 | 62,420 | 6,079 | 3,068 | 363 | 3 | H |
 | 13 | 1ed269a4 with the fix of E | `regions` | 4 | 13,114 | 90,056 | 9,372 | 4,359 | 388 | 3 | None |
 | 14 | 610a6952 | `three` | 4 | 7,816 | 52,685 | 5,630 | 2,847 | 350 | 3 | I |
+| 21 | R3 | `three` | 6 | 18,913 | 131,887 | 13,387 | 6,225 | 758 | 3 | J, seen in the counts of errors |
+| 22 | R3 | `five` | 6 | 18,509 | 141,830 | 13,110 | 6,369 | 636 | 3 | J, likewise |
+| 23 | R3 | `six` | 6 | 13,431 | 108,889 | 9,588 | 4,684 | 622 | 3 | J, likewise |
+| 24 | R3 | `regions` | 6 | 16,892 | 130,815 | 11,934 | 5,575 | 765 | 3 | J, likewise |
 
 A first run of seed 12 ended with an error of the recorder, which removed a store while a supervisor removed its lock file.
 
@@ -81,6 +85,7 @@ A first run of seed 12 ended with an error of the recorder, which removed a stor
 | G | Nine actions committed before their `not_before`, by up to 1.9 s | A node was paused within a batch of events, and compared the packets that arrived during the pause with the time from before it. Cluster time stepped ahead by 0.9 times the pause, and took ten times as long to fall back. The simulator pauses a node only between steps | Fixed: the time is read after each packet is dequeued. `paused_node_does_not_advance_cluster_time` |
 | H | An acknowledged write was lost, and an effect had no commit | The cloud lost both while its archive was unreachable, and their only store was truncated at the same time. The repair reported an incomplete loss, and the hold was overridden | The checker had started the store's loss window at a sync that the restore lost too. It now starts with the cloud's, only if the two overlap, and the loss must still be reported |
 | I | In the `overlap` household a write was lost, and so were the record and the write of one of a group's two commits | A restore without the archive lost them, 20 overwrites damaged their only store at the same time, and the hold was overridden. The repair reported an incomplete loss, and the device still answers `committed` for both actions | Outside the fault model, as H. [The checks now allow exactly this](#a-partial-group) |
+| J | Six searches on intact stores failed with "disk I/O error". No check reported it, and one does now | Inferred from the code and a test with the same error: each step of an exhaustive compaction deletes the index, a commit without its journal fails, and the search tried only twice | Fixed: a third attempt uses an index in memory. `search_succeeds_while_every_journal_of_the_index_is_deleted` |
 
 After an explicit `cluster bootstrap`, the empty cluster still answers 404 until its restore starts, because nothing tells it from a new one.
 

@@ -20,6 +20,13 @@ def check_household_is_never_denied(history: History) -> Violations:
                 yield f"{describe_event(error)} got {error['status']}: {error['detail']}"
 
 
+def check_intact_stores_do_not_fail(history: History) -> Violations:
+    for error in history.events["error"]:
+        if error["replica"] != CLOUD and "store failure" in (error["detail"] or ""):
+            if not history.is_near_damage(error):
+                yield f"{describe_event(error)} got {error['detail']}"
+
+
 def check_survivors_recover(history: History) -> Violations:
     """During an outage, every shard recovers from one restart at a time, with any disk."""
     for step in history.events["outage_step"]:

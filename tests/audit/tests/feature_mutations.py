@@ -100,6 +100,9 @@ MUTATIONS: dict[str, Mutation] = {
     "cluster.household_is_never_denied": lambda history: history.events["error"].append(
         build_error(history, status=404, replica=CLOUD, detail="not found: the household")
     ),
+    "cluster.intact_stores_do_not_fail": lambda history: history.events["error"].append(
+        build_error(history, status=500, replica=history.owner_final["replica"], detail="store failure: disk I/O error")
+    ),
     "cluster.survivors_recover": lambda history: history.events["outage_step"][0].update(unready_groups=[{"shard": 1}]),
     "cluster.placement": move_replicas_abroad,
     "cluster.external_id": lambda history: history.events["creation"][-1].update(household_id="0-0"),

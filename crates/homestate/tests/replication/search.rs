@@ -183,3 +183,24 @@ fn a_damaged_or_foreign_index_is_built_again() {
     }
     store.put("meal", "fish").unwrap();
 }
+
+/// Each step of a compaction deletes the index, and a transaction whose journal is deleted fails to commit.
+#[test]
+fn search_succeeds_while_every_journal_of_the_index_is_deleted() {
+    let mut network = Network::new(2);
+    let directory = create_store(&mut network);
+    let (store, index_directory) = (&network.stores[LAPTOP], directory.path().join("search"));
+    let writes = Vec::from_iter((0..5000).map(|index| Write::put(format!("note/{index}"), format!("text {index}"))));
+    store.save_transaction(&writes).unwrap();
+    store.put("gift", "zanzibar").unwrap();
+    std::thread::scope(|scope| {
+        let search = scope.spawn(|| search_keys(store, "zanzibar"));
+        while !search.is_finished() {
+            let paths = fs::read_dir(&index_directory).into_iter().flatten().flatten().map(|entry| entry.path());
+            paths
+                .filter(|path| path.to_string_lossy().ends_with("-journal"))
+                .for_each(|path| _ = fs::remove_file(path));
+        }
+        assert_eq!(search.join().unwrap(), ["gift"]);
+    });
+}

@@ -118,13 +118,22 @@ impl ScopedStore<'_> {
         let search = Search { scope: self.scope, indexed_prefix, prefix: &prefix, expression, limit: options.limit };
 
         let mut memory_indexes = self.store.search.lock();
-        let result = match search.run(self.store, &mut memory_indexes) {
+        let directory = self.store.get_directory();
+        let result = match search.run(self.store, directory, &mut memory_indexes) {
             // The index is damaged, or was deleted during the search.
             Err(SearchError::Index(error)) => {
                 tracing::debug!(%error, "building the search index again");
                 discard_indexes(self.store)
                     .map_err(Into::into)
-                    .and_then(|()| search.run(self.store, &mut memory_indexes))
+                    .and_then(|()| search.run(self.store, directory, &mut memory_indexes))
+            }
+            result => result,
+        };
+        let result = match result {
+            // Every step of a compaction deletes the files, so it can fail any number of attempts.
+            Err(SearchError::Index(error)) if error.sqlite_error_code() != Some(rusqlite::ErrorCode::DiskFull) => {
+                tracing::debug!(%error, "searching a temporary index in memory");
+                search.run(self.store, None, &mut MemoryIndexes::new())
             }
             result => result,
         };
@@ -159,16 +168,15 @@ struct Search<'a> {
 }
 
 impl Search<'_> {
+    /// Without a `store_directory`, it uses an index in `memory_indexes`.
     fn run(
         &self,
         store: &Store,
+        store_directory: Option<&Path>,
         memory_indexes: &mut MemoryIndexes,
     ) -> Result<(Vec<Item>, ReadPoint, bool), SearchError> {
-        let path = store
-            .get_directory()
-            .map(|directory| self.create_index_file(directory))
-            .transpose()
-            .map_err(Error::from)?;
+        let path =
+            store_directory.map(|directory| self.create_index_file(directory)).transpose().map_err(Error::from)?;
         // The file is opened before the snapshot, so an erasure that the snapshot precedes deletes it.
         let index =
             memory_indexes.remove(self.indexed_prefix).map_or_else(|| SearchIndex::open(path.as_deref()), Ok)?;

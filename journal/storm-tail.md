@@ -54,6 +54,42 @@ waits for `Welcome`, and sends about 25% more than is required, presumably super
 Wrong guess: that the devices' store work saturates their cores. With the machine idle it does not, and the profile is
 flat: 14% stores chunks, 8% is peer syncs outside the store, and 4% commits.
 
+## The observers' threads
+
+[A full storm on 0.4.0](gate-tail.md#the-workloads) had a reconnect p99 of 505 ms, against 116 on 0.2.0. That run's traces were not kept.
+
+The runner observes a device after each commit. [Since 0.2.0](light-devices.md#the-runners-lag-beside-busy-households) it does so on the applications' pool, which starts a
+thread whenever all others are busy, up to 256. A thread that waits for a core counts as busy. So near saturation the pool reached its limit, and a
+worker's six store threads competed with it at the same idle priority. The load generator has a higher priority, and its lag stayed valid.
+
+The runs are `storm.toml` at scale 0.1 with the window and the spreads compressed 2.5 times, on three servers of one core. That is the full storm's rate for each
+server core, and five device cores are its share too. One run a row, at a load average of 40 to 150 and with a raised scheduling weight, so the latencies are inflated.
+
+| Observers | Device cores | Measured, s | Threads of the storm's worker | Reconnect p50 and p99, ms | Held p99 | Device CPU, s | Lag p99 |
+|---|---|---|---|---|---|---|---|
+| Up to 256 | 5 | 24 | Not counted | -2, 133 | 109 | 37.3 | 2.4 |
+| | 4 | 24 | 271 | 78, 623 | 679 | 38.3 | 4.8 |
+| | 4 | 15 | 271 | 405, 1,445 | 1,502 | 31.3 | 7.0 |
+| | 4 | 15 | 271 | 216, 919 | 936 | 32.1 | 7.7 |
+| On the runtime's threads, as in 0.2.0 | 4 | 15 | 20 | 18, 213 | 214 | 27.0 | 4.8 |
+| Four at once | 4 | 15 | 73 | 8, 217 | 199 | 27.4 | 3.3 |
+| **Six at once, one for each store thread (kept)** | 4 | 15 | 87 | 12, 239 | 227 | 27.2 | 3.9 |
+
+Steal time was 0.8, 2.8, 1.3, under 0.25 and 0.4 cores in the last five rows. The limit hides no wait, because a snapshot has the time at which it is read.
+The report now notes a second in which the devices used over 80% of their cores.
+
+In the second row the slowest 1% began at the peak of the arrivals, when the devices used 86 to 91% of their cores, and spent a mean of 536 ms in the upload phase.
+With the same servers and load, a fifth device core removed that tail.
+
+| Other suspect | Evidence against it at this size |
+|---|---|
+| Handshake holding and admission | The mean waits were under 1 ms in every row. The first two rows had no failed or shed handshake |
+| The lazy cycle and a follower's deferred sync | The mean wait for a quorum's disks was 9 to 19 ms for all rounds of a reconnect, and 15 ms with a p99 of both 1,445 and 213 ms |
+| Paused uploads, dial rules and lost SYNs | They were the same in the fast rows. Not measured directly |
+
+**Not established:** that this is the whole cause at full size. The tail needed a fifth less device CPU than the full storm's share, and its median rose too, where
+the full storm's was 10 ms. Three servers relay no session. The library's own CPU time was not compared with 0.2.0's.
+
 ## What bounds the gate
 
 The median excess is 5.1 ms: 0.6 until the request leaves, 3.7 on the link and in the servers, and 0.9 until the

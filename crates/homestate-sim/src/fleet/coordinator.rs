@@ -30,6 +30,7 @@ use super::{
     schedule::{Barrier, Timeline, get_history_clock_s, read_unix_time_s},
     servers::{ServerOptions, Servers},
     setup_cache::{SetupEntry, SetupMode, copy_cluster},
+    usage::{Source, Usage},
     workload::Workload,
 };
 
@@ -41,6 +42,9 @@ const SOURCE_ADDRESSES_PER_WORKER: usize = 4;
 /// Lets the workers report their own timeout, which names the unfinished households.
 const TIMEOUT_GRACE_S: f64 = 10.0;
 const MAX_UNREPORTED_STOLEN_CORES: f64 = 0.25;
+/// Above this, the stores of returning devices wait for cores. The load generator's lag does not show that, because
+/// its threads have a higher priority.
+const MAX_UNREPORTED_DEVICE_UTILIZATION: f64 = 0.8;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(15);
 
 struct Worker {
@@ -305,7 +309,12 @@ async fn run_phases(
         timeline.sleep_until(0.0).await;
         archive.inspect(|archive| archive.begin_measurement());
         let initial_steal_s = os::read_steal_time_s().unwrap_or(0.0);
+        let pids = Vec::from_iter(workers.iter().filter_map(|worker| worker.child.id()));
+        let read_cpu = async || vec![("cpu_s", pids.iter().filter_map(|&pid| os::read_cpu_time_s(pid)).sum())];
+        let machine = &arguments.common.machine;
+        let device_usage = Usage::record(machine, Source::Machine, timeline, run.measured_duration_s, read_cpu).await;
         timeline.sleep_until(run.measured_duration_s).await;
+        servers.result.lock().notes.extend(describe_device_saturation(&device_usage, device_core_count));
         servers.result.lock().notes.extend(archive.map(Archive::end_measurement));
         let stolen_cores = (os::read_steal_time_s().unwrap_or(0.0) - initial_steal_s) / run.measured_duration_s;
         if stolen_cores > MAX_UNREPORTED_STOLEN_CORES {
@@ -334,6 +343,20 @@ async fn run_phases(
     servers.record_final_storage().await
 }
 
+/// Returns a note if the workers' `cpu_s` in any second exceeds `MAX_UNREPORTED_DEVICE_UTILIZATION` of `core_count`.
+fn describe_device_saturation(usage: &Usage, core_count: usize) -> Option<String> {
+    let compute_utilization = |&[[start_s, before_s], [end_s, after_s]]: &[[f64; 2]; 2]| {
+        // Readings that follow a late one are too close to it for a rate.
+        (start_s, (after_s - before_s) / (end_s - start_s).max(1.0) / core_count as f64)
+    };
+    let utilizations = usage.series.get("cpu_s")?.array_windows().map(compute_utilization);
+    let (time_s, utilization) = utilizations.max_by(|left, right| left.1.total_cmp(&right.1))?;
+    (utilization > MAX_UNREPORTED_DEVICE_UTILIZATION).then(|| {
+        let percent = 100.0 * utilization;
+        format!("the devices used {percent:.0}% of their {core_count} cores at {time_s:.0} s, which inflates latencies")
+    })
+}
+
 async fn wait_for_barrier(servers: &Servers<'_>, workers: &mut [Worker]) -> Result<Barrier> {
     let read_barrier = async |(index, worker): (usize, &mut Worker)| {
         let Some(line) = worker.output.next_line().await? else {
@@ -351,4 +374,19 @@ async fn release_barrier(workers: &mut [Worker], start_unix_s: f64) -> Result<()
         worker.input.write_all(format!("{start_unix_s}\n").as_bytes()).await?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_second_of_saturated_device_cores_is_noted() {
+        let readings = vec![[0.0, 50.0], [1.0, 50.5], [2.0, 54.1], [3.0, 54.6], [3.001, 54.61]];
+        let series = [("cpu_s".to_owned(), readings)].into();
+        let usage = Usage { machine: "localhost".to_owned(), source: Source::Machine, series };
+        let expected = "the devices used 90% of their 4 cores at 1 s, which inflates latencies";
+        assert_eq!(describe_device_saturation(&usage, 4).as_deref(), Some(expected));
+        assert_eq!(describe_device_saturation(&usage, 5), None);
+    }
 }

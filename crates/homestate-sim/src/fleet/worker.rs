@@ -75,8 +75,9 @@ pub fn run_worker(arguments: &WorkerArguments) -> Result<()> {
     let is_storm =
         |plan: &HouseholdPlan| !plan.is_light && plan.devices.iter().all(|device| !device.outages.is_empty());
     let is_background = !arguments.equal_priority && plans.iter().all(is_storm);
+    let store_thread_count = blocking_factor * thread_count;
     // One more blocking thread waits for the barriers.
-    let runtime = build_runtime(thread_count, blocking_factor * thread_count + 1, is_background)?;
+    let runtime = build_runtime(thread_count, store_thread_count + 1, is_background)?;
     let application_runtime = build_runtime(1, MAX_APPLICATION_THREADS, is_background)?;
     let admin = cluster.build_admin_client()?.with_retry_timeout(Duration::from_secs(60));
     let build_node_admin = |node: &NodeAddresses| admin.with_nodes(vec![(node.id, node.http_address.clone())]);
@@ -90,6 +91,7 @@ pub fn run_worker(arguments: &WorkerArguments) -> Result<()> {
         device_directory: device_directory.path().to_owned(),
         history_directory: arguments.common.get_history_directory(),
         application_runtime: application_runtime.handle().clone(),
+        observer_permits: tokio::sync::Semaphore::new(store_thread_count),
         timeline: OnceLock::new(),
         drain: CancellationToken::new(),
         workload,

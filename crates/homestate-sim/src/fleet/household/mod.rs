@@ -68,6 +68,9 @@ pub struct Context {
     pub history_directory: PathBuf,
     /// Its blocking pool makes the applications' store calls.
     pub application_runtime: tokio::runtime::Handle,
+    /// One for each store thread. Without this limit, observers that wait for a core start hundreds of threads, which
+    /// take the stores' CPU time. A snapshot has the time at which it is read, so a wait here counts in the latencies.
+    pub observer_permits: tokio::sync::Semaphore,
     /// Set when setup has ended.
     pub timeline: OnceLock<Timeline>,
     /// Cancelled when the drain begins.

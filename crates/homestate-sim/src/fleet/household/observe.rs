@@ -32,11 +32,13 @@ impl Household {
     async fn observe_changes(self: &Arc<Self>, device: &Arc<FleetDevice>, handle: Device) {
         let (mut commits, mut sync_states) = (handle.watch_commits(), handle.watch_sync_state());
         loop {
+            let permit = self.context.observer_permits.acquire().await;
             commits.mark_unchanged();
             sync_states.mark_unchanged();
             let (device, handle) = (device.clone(), handle.clone());
             let observe = move |household: &Arc<Self>| Session { household, device: &device, handle }.observe_state();
             self.record_outcome(self.run_application(observe).await);
+            drop(permit);
             tokio::select! {
                 _ = commits.changed() => {}
                 _ = sync_states.changed() => {}

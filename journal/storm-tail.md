@@ -74,8 +74,9 @@ server core, and five device cores are its share too. One run a row, at a load a
 | On the runtime's threads, as in 0.2.0 | 4 | 15 | 20 | 18, 213 | 214 | 27.0 | 4.8 |
 | Four at once | 4 | 15 | 73 | 8, 217 | 199 | 27.4 | 3.3 |
 | **Six at once, one for each store thread (kept)** | 4 | 15 | 87 | 12, 239 | 227 | 27.2 | 3.9 |
+| The same, at a load average of about 50, not 100 | 4 | 15 | 62 | -2, 119 | 104 | 27.4 | 3.5 |
 
-Steal time was 0.8, 2.8, 1.3, under 0.25 and 0.4 cores in the last five rows. The limit hides no wait, because a snapshot has the time at which it is read.
+Steal time was 0.8, 2.8, 1.3, under 0.25, 0.4 and under 0.25 cores in the last six rows. The limit hides no wait, because a snapshot has the time at which it is read.
 The report now notes a second in which the devices used over 80% of their cores.
 
 In the second row the slowest 1% began at the peak of the arrivals, when the devices used 86 to 91% of their cores, and spent a mean of 536 ms in the upload phase.
@@ -84,7 +85,7 @@ With the same servers and load, a fifth device core removed that tail.
 | Other suspect | Evidence against it at this size |
 |---|---|
 | Handshake holding and admission | The mean waits were under 1 ms in every row. The first two rows had no failed or shed handshake |
-| The lazy cycle and a follower's deferred sync | The mean wait for a quorum's disks was 9 to 19 ms for all rounds of a reconnect, and 15 ms with a p99 of both 1,445 and 213 ms |
+| The lazy cycle and a follower's deferred sync | The mean wait for a quorum's disks was 8 to 19 ms for all rounds of a reconnect, and 15 ms with a p99 of both 1,445 and 213 ms |
 | Paused uploads, dial rules and lost SYNs | They were the same in the fast rows. Not measured directly |
 
 **Not established:** that this is the whole cause at full size. The tail needed a fifth less device CPU than the full storm's share, and its median rose too, where

@@ -74,6 +74,7 @@ of D and E, and from 610a6952 on that of G. Runs on R1 left out copied stores af
 | 22 | R3 | `five` | 6 | 18,509 | 141,830 | 13,110 | 6,369 | 636 | 3 | J, likewise |
 | 23 | R3 | `six` | 6 | 13,431 | 108,889 | 9,588 | 4,684 | 622 | 3 | J, likewise |
 | 24 | R3 | `regions` | 6 | 16,892 | 130,815 | 11,934 | 5,575 | 765 | 3 | J, likewise |
+| 25 | 2e52c6d1 with the fix of J | `three` | 4 | 19,049 | 140,654 | 13,518 | 6,359 | 436 | 3 | None |
 
 A first run of seed 12 ended with an error of the recorder, which removed a store while a supervisor removed its lock file.
 

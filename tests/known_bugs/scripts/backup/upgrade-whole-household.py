@@ -252,10 +252,16 @@ class Household:
             phone.run("put", f"{release}/token", "second", "--replaces", tokens[0])
             check_equal(phone.get_values(f"{release}/token"), ["second"], f"a put with a token of {release}")
 
+    def is_archive_registered(self) -> bool:
+        result = self.cluster.try_run("cluster", "verify-backup", "--location", self.location)
+        return result.exit_code == 0 and result.parse_json()["new_lineage_cause"] is None
+
     def check_restore(self, releases: list[str], target: WebhookTarget) -> None:
         if releases[-1] == "0.1.0":
             # That release had no archive.
             self.cluster.run("cluster", "backup", "--location", self.location)
+        # A new backup would hide the earlier one. Without it, the archive is registered in the background.
+        wait_until(self.is_archive_registered, TIMEOUT_S, "the archive's registration")
         self.sync_devices()
         expected, webhook_ids = list_items(self.devices[0]), list(target.request_ids)
         self.cluster.call_service(self.id, "put", key="service", value="archived")

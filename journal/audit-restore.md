@@ -134,5 +134,5 @@ Errors of the driver: it took `not_run` after a command's timeout for a fault, a
 ## The archive's cost
 
 One earlier pair of `storm.toml` at scale 0.25 had a reconnect p99 of 200 ms with the archive and 90 ms without. That run had 0.6
-cores of steal time. Three alternating pairs did not repeat it, and [Performance](../docs/performance.md#with-the-archive) now has
+cores of steal time. Three alternating pairs did not repeat it, and [Measurements](measurements.md#with-the-archive) now has
 them. Server CPU was 11% higher, 7% lower and 32% higher with the archive, and a server's peak memory 115 MB against 87.

@@ -1,12 +1,35 @@
 # What 0.4.0 costs against 0.3.0
 
-Do the new features cost a household that does not use them? The target is at most 3%. **It is missed:** a reconnect takes 20% more
-server CPU time, and the gate commits 22% less per server CPU second.
+Do the new features cost a household that does not use them? The target is at most 3%. **It is missed,** for a reconnect and for a gate commit.
+[Performance](../docs/performance.md#against-postgresql-and-earlier-versions) has every run of the final comparison.
 
-`bench/run --systems homestate --repeats 1 --scale 0.5` ran three times on each commit, alternately, 0.3.0 first, with no warm-up,
-on an otherwise idle 32-core AMD EPYC VM. Each commit used its own release build and its own copy of the benchmark. Every run exited 0.
+## The final comparison
 
-| | 0.4.0 (c652c945) | 0.3.0 (984b730) | Change of the median |
+Three rounds ran bba76eb, 984b730, 452c807f and PostgreSQL 18.6 in that order, with no warm-up, on an otherwise idle 32-core AMD EPYC VM.
+Each step was `bench/run --repeats 1 --scale 0.5` for one system and one benchmark, and all 24 exited 0. Each commit used its own release build and its own
+copy of the benchmark. Later commits, which change Raft's catch-up, the admission of handshakes and the fleet runner's observers, were not timed.
+
+| Time that the VM's CPUs waited for the host's, s | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|
+| bba76eb and 984b730, of 1,040 to 1,090 CPU s | 32.2 | 52.3 | 9.4 |
+| 452c807f and PostgreSQL, of about 830 CPU s, or 1,900 with `storm-steady` in round 1 | 25.7 | 0.9 | 0.6 |
+
+- **The cost may be understated,** because the earlier versions waited more. The ranges of 0.4.0 and 0.3.0 do not overlap in either CPU figure, but
+  their gaps are about 1%. The three pairs give +12%, +13% and +3% for a reconnect, and -14%, -21% and -12% for the gate.
+- **A reconnect costs what it did at the baseline.** Those ranges overlap. The gate commits 2.2 times as much per CPU second.
+- **The gate's rate and latency are not comparable with the earlier versions'.** [The benchmark changed](gate-time.md#each-change): each device now has its own runtime.
+- **`storm-steady` ran once,** at scale 0.25 with the archive, for lack of time. PostgreSQL's run exceeded the 60 s allowed for it, so there is no ratio.
+  At that scale, [a build before 0.2.0](peers.md#the-published-runs) took 7.12 ms and PostgreSQL 38.9 ms on another VM.
+- **A smaller scale raises homestate's cost per reconnect,** so the ratio to PostgreSQL is not comparable with [0.2.0's at full scale](measurements.md#020-against-010).
+
+These runs were not profiled. [Earlier profiles](reconnect-accounting.md#where-040s-20-came-from) attribute the largest part of a reconnect's increase to heartbeats,
+and [a gate commit's](gate-time.md) to the audit trail.
+
+## Earlier comparisons
+
+`bench/run --systems homestate --repeats 1 --scale 0.5`, alternately. All gate devices shared one runtime on both sides.
+
+| | c652c945 | 0.3.0 | Change of the median |
 |---|---|---|---|
 | Server CPU per reconnect, `storm-capacity`, ms | 5.80, 6.14, 5.82 | 4.59, 5.08, 4.86 | +20% |
 | Gate commits per server CPU second | 3,880, 3,620, 3,565 | 4,674, 4,481, 4,635 | -22% |
@@ -18,12 +41,7 @@ on an otherwise idle 32-core AMD EPYC VM. Each commit used its own release build
 
 No two ranges overlap in the first five rows. The waits are under 2% of a run's 480 to 530 CPU seconds, and the first pair, which waited least, gives +26% and -17%.
 
-These runs were not profiled. [Later profiles](reconnect-accounting.md#where-040s-20-came-from) attribute the largest part of the reconnect's increase to heartbeats.
-[A reconnect](reconnect-accounting.md) and [a gate commit](gate-time.md) have profiles of earlier commits.
-
-## Earlier comparisons
-
-The same method, on another VM:
+On another VM:
 
 | | 761b13e9 | 0.3.0 | Change of the median |
 |---|---|---|---|
@@ -35,7 +53,7 @@ The same method, on another VM:
 | Wall time of the run, s | 79.4, 79.7, 79.8 | 74.1, 75.1, 80.2 | |
 | Time that the VM's CPUs waited for the host's, s | 5.0, 4.3, 3.0 | 0.9, 10.5, 25.0 | |
 
-So both CPU costs have probably grown since 761b13e9, while the gate's rate and latency have improved. No commit was bisected.
+So both CPU costs probably grew between 761b13e9 and c652c945, while the gate's rate and latency improved. No commit was bisected.
 
 A comparison of aaff50d1 ran on a contended host: 5.05 to 5.61 ms per reconnect against 4.78 to 6.88, and 2,324 to 4,476 commits per
 CPU second against 2,612 to 4,369. It could not have shown a change of this size, so part of the cost may precede that commit.

@@ -3,6 +3,19 @@
 [Performance](../docs/performance.md) and [Scale](../docs/scale.md) have the current figures and the methods. This file has the comparison
 with 0.1.0, superseded runs and detailed tables. Figures are from 0.2.0 or earlier, unless a section names a release.
 
+## Losing a region on 0.3.0
+
+These runs of `region-loss` alternated with [those of 0.4.0](../docs/performance.md#workloads), which preceded df6df8f5.
+
+| Excess over the link's minimum, ms | 0.3.0 |
+|---|---|
+| Longest online gate wait | 1,377, 1,309, 1,304 |
+| Gate p99 before the fault | 80, 78, 79 |
+| Gate p99 after the failover | 979, 978, 975 |
+| Propagation p99 in the outage | 22,601, 24,314, 21,564 |
+| Reconnect p99 | 1,720, 1,724, 1,722 |
+| Held decision p99 | 1,720, 1,724, 1,721 |
+
 ## 0.2.0 against 0.1.0
 
 The three columns ran alternately on one VM, 0.1.0 with its own copy of the benchmark.
@@ -28,7 +41,7 @@ and online gate p99 27 to 30 ms (target 10, missed). The docs keep the run at fu
 
 ## With the archive
 
-`storm` ran at scale 0.1 on an 8-core VM, with the fleet runner's S3 mock (`--archive`, `--store-idle-timeout-s`). Each value is one
+On 0.2.0, `storm` ran at scale 0.1 on an 8-core VM, with the fleet runner's S3 mock (`--archive`, `--store-idle-timeout-s`). Each value is one
 run, and the first two rows alternated, as did the last two. Every run passed the checker.
 
 | Archive's store | Idle time | Reconnect p99, ms | Online gate p99 in the storm, ms | Server CPU per reconnect, ms |
@@ -78,7 +91,26 @@ peaked at 415 MB.
 - **The slowest held decisions in a storm** follow a large backlog that a hub has relayed. The device waits a round trip to learn
   which of those writes the cloud already has.
 
+## Other figures of 0.2.0
+
+These are from 0.2.0 or a build shortly before it, and were not measured again.
+
+| Measure | Result | Target |
+|---|---|---|
+| `busy-households` at scale 0.25 on 8 cores: gate p99, ordinary households | 15, 16 ms | 10: missed |
+| Gate p99, busy households | 441, 482 ms | 100: missed |
+| Propagation p99 | 15, 15 ms | 25: met |
+| Longest held decision | 1,096, 1,126 ms; up to 3.1 s with a lagging load generator | 1,000: missed |
+| Longest reconnect | 1,001, 1,102 ms | 2,000: met |
+| A node's user-space memory for each of 19,000 idle connections (the ignored test `measure_idle_connections`) | 10.0, 9.7 KB | 10 KB |
+
+On a VM where a reconnect cost 0.1.0 6.3 ms, an in-memory reconnect cost Loro 5.7 to 8.8 ms and Automerge 90 to 114 ms.
+
 ## Growth
+
+On 0.2.0. `scripts/measure-growth.py BINARY` times about 60 operations with 400-byte values and 256 MB for each device process, in one run on a
+busy 8-core VM. The last table is from three runs of `scripts/measure-limits.py BINARY` there.
+[The cloud's `list`](../docs/performance.md#growth-and-overload) was measured again on 0.4.0.
 
 | Items | 110,000 (46 MB) | 1,100,000 | Ratio |
 |---|---|---|---|

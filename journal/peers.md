@@ -41,7 +41,7 @@ Raft and 21% in the WAL.
 ## The published runs
 
 Commit 1230cf7, release 0.1.0 (0f8d324) and PostgreSQL 18.6 ran alternately on one idle 32-core VM, three times each, with no wrong
-answer and no failed run. `docs/performance.md` has the runs. `storm-steady.toml` ran at scale 0.4 for lack of time. The VM waited
+answer and no failed run. [Measurements](measurements.md#020-against-010) has the runs. `storm-steady.toml` ran at scale 0.4 for lack of time. The VM waited
 at most 5 s for its host's CPUs in a round, but 52 s in the last, which ended with the one run of `storm.toml`. That run's reconnect
 and held decision p99 (116 and 115 ms) are worse than the release's on another VM (102 and 106 ms; 96 and 100 ms), and its online gate
 p99 is better (7.1 and 10.6 ms against 9.0 to 9.3 and 12.8 to 13.7 ms). One run on another VM establishes neither change.

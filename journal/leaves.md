@@ -96,7 +96,9 @@ the version of a repair's copy by its original's in the full replicas' final sta
 - A leaf whose index is damaged lists no superseded versions, and an intact one none of an actor that its table has dropped. A
   value that it overwrote twice then returns as a conflict.
 - After a gap and an override, a leaf's overwrite may reach the log before the value that it replaced. If that value's author never had its
-  position, it arrives as an ordinary upload, and stays as a conflict.
+  position, it arrives as an ordinary upload, and stays as a conflict
+  ([script](../tests/known_bugs/scripts/backup/leaf-overwrite-conflicts-after-override.py)). The index has no `supersedes`, so a fix needs
+  a stored list of missing predecessors, which each upload would check.
 - Seed 2700001185 of that mix: the checker takes no override as a waiver of a read that misses a lost write of the cloud service.
 - A leaf's report is not resumable: each session sends it from the start, and the authority stores only what is new.
 - Seed 2520001564 (`--add-kinds leaves,family,scopes,erasure`, at 1a6e2cde): after a repair without a loss, a leaf marked four commits of

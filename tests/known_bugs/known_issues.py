@@ -19,11 +19,8 @@ leak; **3** is any other broken promise. What no implementation can promise is i
 |---|---|
 """
 PAGE_FOOTER = """
-These have no script yet:
-
-- After a gap in the archive and an override, a [leaf's](../journal/leaves.md#open) overwrite can leave a conflict.
-- After a restore, a repaired store's put that preceded an erasure can return without a flag.
-- About one in 2,000 [simulated histories](../journal/simulator.md#all-features-together) with all features fails.
+About one in 2,000 [simulated histories](../journal/simulator.md#all-features-together) with all features fails.
+Those failures have no scripts.
 """
 
 

@@ -39,7 +39,8 @@ returns it and its actor is not among the 256.
 scope it has nowhere to stay, so the cloud retires it and notes its sequence, and its device keeps a decoded copy.
 
 A reported put is flagged unless its lost log had every erasure of its key. Checking only the last one missed an erasure of the restored
-log that preceded the report (seed 2630000490 with `--all-features`).
+log that preceded the report (seed 2630000490 with `--all-features`). An erasure that only a repair has downloaded is not the lost log's
+(seed 2640000849). The merge checks that, because the store's former knowledge follows its lost writes in the upload.
 
 **The device runs `VACUUM`.** `secure_delete` zeroes a deleted row, but not the copies that rebalancing leaves in unused parts
 of other pages. The index is repacked too, because a block's bound may be a removed key.

@@ -410,7 +410,7 @@ of release builds fall far short of 100,000 seeds.
 | 2620003383 | A limit, **looser** | A gap lost a write of the service, and the stores that had it were restored before their reports | `final_state_may_lack_a_service_write_only_…` bounds the exemption |
 | 5410524, with `--kinds restore-cycle,archive-gap,service,enrollment,fresh-from` | Simulator, **looser** | A gap waived the decisions that no store had received only in a household with leaves | It does in each. A decision that any full replica had is not waived |
 | 2630004895 | **Open** | Two stores were repaired during a restore hold, with rounds of one step and batches of one transaction. The second report was still advancing after the drain's 120 s. Why a staged batch takes about 0.5 s is not traced | An ignored test has the seed |
-| 2640000849, and perhaps 2630000490 | Product, **open** | Restores lost a put, and its store was damaged. The repaired store's put reached the log after two erasures of its prefix, and was not flagged. It fails with e60adf8c too | An ignored test has the seed |
+| 2640000849 | Product | Restores lost a put, and its store was damaged. The repair downloaded two erasures of the restored log, so its report had them with positions, as if the lost log had checked the put against them | The merge flags the put if the store has an erasure only from that download |
 | 2630001648 | Simulator, inferred | A gap's lost writes were not recorded while the old cluster ran | It passes on 0818cb2c |
 | 2610000192, 2610002441, 2610004104, 2610005435 | Not modelled | A gap lost a confirmed removal, or a write that only a waived store had | No seed draws `archive-gap` with `removal` or `override`. Each further case needed another exemption |
 

@@ -116,7 +116,6 @@ fn two_repairs_during_a_restore_hold_end_in_time() {
 }
 
 #[test]
-#[ignore = "open: a put that restores had lost returns from a repaired store after an erasure, and is not flagged"]
 fn put_that_a_repair_reports_after_an_erasure_is_flagged() {
     assert_eq!(run_seeds(2640000849, 1, 1, &Options { all_features: true, ..Options::default() }).failures, [].into());
 }

@@ -12,6 +12,7 @@
 //!   descends from a put that was live in the lost log.
 //!
 //! So do those under the prefix of an erasure that the upload brings. What that erasure had removed is retired.
+//! So do the uploaded puts under the prefix of an erasure that only the store's repair has downloaded.
 //!
 //! Every step is idempotent, so a new leader starts the scan again.
 
@@ -22,7 +23,7 @@ use homestate_core::{
     batch::{Batch, BatchBuilder, Operation, WriteHeader},
     contract::{self, Policy, ReuploadWatches},
     encoding::decode_positions,
-    erasure::{ErasedWrites, Erasures},
+    erasure::{ErasedWrites, Erasures, LoggedErasure},
     item::{Item, LiveVersion},
     membership,
     restore::{FormerKnowledge, RestoreState, Reuploads, SkippedWrites},
@@ -224,7 +225,7 @@ impl ReportMerge {
             if is_live
                 && !is_retired
                 && header.operation == Operation::Put
-                && self.misses_erasure(header.key, header.version)
+                && self.misses_erasure(header.key, header.version, Some(position))
             {
                 suspect_keys.insert(header.key);
             }
@@ -331,9 +332,24 @@ impl ReportMerge {
         })
     }
 
-    /// Reports whether the upload has brought an erasure of `key`, and its log has not judged the put `version`.
-    fn misses_erasure(&self, key: &str, version: Version) -> bool {
-        self.erasures.covers(key, self.start_position) && !self.was_checked_by_lost_log(version)
+    /// Reports whether no log has checked the put `version` at `position` against some erasure of `key`.
+    fn misses_erasure(&self, key: &str, version: Version, position: Option<Position>) -> bool {
+        if self.was_checked_by_lost_log(version) {
+            position > Some(self.start_position) && self.has_downloaded_erasure(key)
+        } else {
+            self.erasures.covers(key, self.start_position)
+        }
+    }
+
+    /// Reports whether the store has an erasure of `key` only from its repair's download. The ingestion of the upload precedes
+    /// the [`FormerKnowledge`], and so takes that erasure for one of the lost log.
+    fn has_downloaded_erasure(&self, key: &str) -> bool {
+        let Some(former) = &self.former_knowledge else { return false };
+        let is_downloaded = |erasure: LoggedErasure| {
+            (self.fork + 1..=self.start_position).contains(&erasure.position)
+                && former.is_downloaded_later(erasure.version)
+        };
+        self.erasures.covers(key, self.fork) && self.erasures.iter_covering(key).any(is_downloaded)
     }
 
     /// Reports whether an erasure may have removed the put of `header`, which has `position` or is from the upload.
@@ -376,7 +392,8 @@ impl ReportMerge {
         let mut puts = item.versions.iter().filter(|live| live.value.is_some() && !is_erased(live));
         puts.any(|put| {
             (self.lost_purge_horizon.is_some() && self.may_have_missed_purge(put.version, put.read_position))
-                || (!self.is_superseded_on_device(put.version) && self.misses_erasure(&item.key, put.version))
+                || (!self.is_superseded_on_device(put.version)
+                    && self.misses_erasure(&item.key, put.version, put.position))
         }) && !item.versions.iter().any(is_new_marker)
     }
 }

@@ -3,7 +3,7 @@
 use homestate_core::erasure;
 
 use super::{
-    damaged_stores::{build_value, damage_text, try_sync},
+    damaged_stores::{build_value, damage_text, repair_store, try_sync},
     *,
 };
 
@@ -83,4 +83,32 @@ fn late_put_is_flagged_for_an_erasure_of_the_restored_log_although_it_follows_a_
     world.sync(PHONE);
     let item = world.log.get_item("health/pulse").unwrap();
     assert!(item.is_conflict() && item.iter_values().eq(["70"]), "{item:?}");
+}
+
+#[test]
+fn repaired_stores_put_is_flagged_only_for_an_erasure_that_its_lost_log_lacked() {
+    let mut world = ArchivedWorld::create();
+    world.authority.set_archive_progress(ArchiveProgress::Through(u64::MAX));
+    put_and_sync(&mut world, PHONE, "health/erased");
+    let backup = world.log.clone();
+    run_erasure(&mut world, erasure::Request::Erase { id: 1, prefix: "notes/".into() });
+    // The laptop's report returns the first erasure, and none of the phone's later puts.
+    [LAPTOP, PHONE].into_iter().for_each(|index| world.sync(index));
+    ["health/pulse", "notes/later"].into_iter().for_each(|key| put_and_sync(&mut world, PHONE, key));
+    world.damage_device(PHONE, |_| {});
+    world.restore_snapshot(backup);
+    world.authority.set_archive_progress(ArchiveProgress::Through(u64::MAX));
+    world.sync(LAPTOP);
+    world.send_as_operator(OVERRIDE).unwrap();
+    run_erasure(&mut world, erasure::Request::Erase { id: 2, prefix: "health/".into() });
+    repair_store(&mut world, PHONE);
+    world.sync(LAPTOP);
+    for store in [PHONE, LAPTOP].map(|index| world.get_store(index)) {
+        assert!(store.get("health/erased").unwrap().item.is_absent());
+        for (key, is_flagged) in [("health/pulse", true), ("notes/later", false)] {
+            let item = store.get(key).unwrap().item;
+            assert!(item.iter_values().eq([&build_value(key)]), "{key}");
+            assert_eq!(item.is_conflict(), is_flagged, "{key}");
+        }
+    }
 }

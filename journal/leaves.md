@@ -89,6 +89,10 @@ without leaves was not measured.
 Seed 2310000397 with `--add-kinds leaves` reported a divergent leaf on 0aa1bec9. All replicas were equal: the simulator replaced
 the version of a repair's copy by its original's in the full replicas' final states, and not in the leaf's.
 
+Seed 2520001564 (`--add-kinds leaves,family,scopes,erasure`, at 1a6e2cde) had four `unverifiable` commits after a leaf's two repairs without
+a loss. Each repair searched for lost watches, and resumed those that had ended. Later builds give that seed another history, so the fixes
+were applied to 1a6e2cde: it still fails with b836d053 alone, and passes with 340d5337 too. The guess that the commits had no reads was wrong.
+
 ## Open
 
 - System items reach a leaf unless they are excluded. None is secret from a device, so a wrong default costs bytes, whereas
@@ -101,9 +105,6 @@ the version of a repair's copy by its original's in the full replicas' final sta
   a stored list of missing predecessors, which each upload would check.
 - Seed 2700001185 of that mix: the checker takes no override as a waiver of a read that misses a lost write of the cloud service.
 - A leaf's report is not resumable: each session sends it from the start, and the authority stores only what is new.
-- Seed 2520001564 (`--add-kinds leaves,family,scopes,erasure`, at 1a6e2cde): after a repair without a loss, a leaf marked four commits of
-  groups `unverifiable` without cause. The guess that they had no reads was wrong, and a test with two groups and two repairs passes. [Seed 2620004249](simulator.md#all-features-together)
-  had that symptom, and its cause is fixed.
 - A leaf whose enrollment a restore has lost keeps the name `unknown`, unless a full replica knew it.
 - A leaf does not save its lost summaries again. That needs a backup older than 90 days, and no full replica with the record.
 - A hold cannot await a leaf whose enrollment is lost, unless a full replica knows of it or it connects during the hold.

@@ -414,6 +414,16 @@ of release builds fall far short of 100,000 seeds.
 | 2630001648 | Simulator, inferred | A gap's lost writes were not recorded while the old cluster ran | It passes on 0818cb2c |
 | 2610000192, 2610002441, 2610004104, 2610005435 | Not modelled | A gap lost a confirmed removal, or a write that only a waived store had | No seed draws `archive-gap` with `removal` or `override`. Each further case needed another exemption |
 
+### The long run of f4036446
+
+Its seeds begin at 2800000000.
+
+| Seeds | At fault | Cause | State |
+|---|---|---|---|
+| 2800006113 | Simulator | A device reported a webhook's success during the last pass of the full sync. The run ended before its upload, and so before the authority applied `writes_on_success` | Fixed: a report restarts the passes. A test has the seed |
+| 2800007120 | Simulator | A leaf's repair awaited a device that had lost its guard. The remedy is that device's removal, which the simulator skips for the only full replica | **Open** |
+| 2800002802 | Product, probably | A restore lost the commit of a dependent action, and after an override the gate committed it again. Its original write then returned, and made the dependency `contested`. No write was lost and no effect repeated | **Open.** The code that sets the flag is not traced |
+
 ### Overtaking
 
 The device decided alone whether an action may overtake, from its own policy and ledger. Forbidding it for `grant/` left every other

@@ -121,6 +121,11 @@ fn put_that_a_repair_reports_after_an_erasure_is_flagged() {
 }
 
 #[test]
+fn full_sync_uploads_an_outcome_that_is_reported_during_its_last_pass() {
+    assert_eq!(run_seeds(2800006113, 1, 1, &Options { all_features: true, ..Options::default() }).failures, [].into());
+}
+
+#[test]
 fn rounds_that_are_full_after_one_step_violate_no_promise() {
     let summary = run_seeds(0, 40, 2, &Options { max_round_bytes: Some(NonZeroU64::MIN), ..Options::default() });
     assert_eq!((summary.seed_count, summary.violation_count), (40, 0), "{:#?}", summary.failures);

@@ -200,6 +200,8 @@ impl Household {
                 self.history.count_event(&format!("device.report.{outcome}"));
                 store.report_outcome(&action_id.request_id, outcome.into())?;
                 self.devices[index].revision += 1;
+                // A pass of the full sync that began before the report need not upload it.
+                self.synchronized_head = None;
             } else if (status.state, status.reason) == (ActionState::Held, Some(Reason::NeedsApproval))
                 && !self.has_verdict_request(id)
             {

@@ -68,7 +68,7 @@ pub struct Household {
     pub policies: Policies,
     pub family: Family,
     /// The log's head at the end of the previous pass of a full sync, and whether the pass before ended there too.
-    synchronized_head: Option<(Cursor, bool)>,
+    pub synchronized_head: Option<(Cursor, bool)>,
 }
 
 impl Household {

@@ -422,7 +422,8 @@ Its seeds begin at 2800000000.
 |---|---|---|---|
 | 2800006113 | Simulator | A device reported a webhook's success during the last pass of the full sync. The run ended before its upload, and so before the authority applied `writes_on_success` | Fixed: a report restarts the passes. A test has the seed |
 | 2800007120 | Simulator | A leaf's repair awaited a device that had lost its guard. The remedy is that device's removal, which the simulator skips for the only full replica | **Open** |
-| 2800002802 | Product, probably | A restore lost the commit of a dependent action, and after an override the gate committed it again. Its original write then returned, and made the dependency `contested`. No write was lost and no effect repeated | **Open.** The code that sets the flag is not traced |
+| 2800002802 | Product, probably | A restore lost the commit of a dependent action, and after an override the gate committed it again. Its original write then returned, and made the dependency `contested`. No write was lost and no effect repeated | **Open.** The device had a copy, and `list_gate_actors` omits a record's `earlier_writes`, so it may take that write for the copy's |
+| 2800010366 | Not traced | A store's third repair lost nothing, and made a commit `unverifiable`. Its first repair had an incomplete list of losses, which may still start the search for lost watches | **Open** |
 
 ### Overtaking
 

@@ -424,6 +424,7 @@ Its seeds begin at 2800000000.
 | 2800007120 | Simulator | A leaf's repair awaited a device that had lost its guard. The remedy is that device's removal, which the simulator skips for the only full replica | **Open** |
 | 2800002802 | Product, probably | A restore lost the commit of a dependent action, and after an override the gate committed it again. Its original write then returned, and made the dependency `contested`. No write was lost and no effect repeated | **Open.** The device had a copy, and `list_gate_actors` omits a record's `earlier_writes`, so it may take that write for the copy's |
 | 2800010366 | Not traced | A store's third repair lost nothing, and made a commit `unverifiable`. Its first repair had an incomplete list of losses, which may still start the search for lost watches | **Open** |
+| 2800020806 | Not traced | An action is refused as `group_failed`, and the checker finds no cause in its group | **Open** |
 
 ### Overtaking
 

@@ -62,7 +62,7 @@ One run each of 7c37291c with a new seed, on an idle 32-core VM. `storm` and `me
 
 | Workload | Result |
 |---|---|
-| `storm` | Reconnect p99 was 505 ms and held p99 564 ms, against 116 and 115 ms on 0.2.0. The medians were 10 and 6 ms, the runner's lag 0.9 ms and online gate p99 13 ms. The probable cause is [the runner's observers](storm-tail.md#the-observers-threads), which are now limited. **The full size was not run again.** `storm-failover` at a fifth of the size had 112 ms |
+| `storm` | Reconnect p99 was 505 ms and held p99 564 ms, against 116 and 115 ms on 0.2.0. The medians were 10 and 6 ms, the runner's lag 0.9 ms and online gate p99 13 ms. The probable cause is [the runner's observers](storm-tail.md#the-observers-threads), which are now limited. [Two later runs](storm-tail.md#the-full-size) have that limit. `storm-failover` at a fifth of the size had 112 ms |
 | `region-loss` | Every criterion was met: 62, 995, 88, 803, 1,121 and 1,157 ms, in the file's order. The first is the new seed's luck, since a household still has [one round in flight](silent-nodes.md#the-gate-before-the-fault). A second would be evaluated on uncommitted state, and was not built |
 | `busy-households`, scale 0.25 | Void: its devices had two cores, and the runner lagged by 3.3 s. The longest held decision was 580 ms and the longest reconnect 710 ms |
 | `storm-waves` | 606, 798, 900 and 640 completed a second, at 3.6, 3.6, 3.3 and 4.6 ms of server CPU each. Its devices had three cores, and lagged by 1 s |

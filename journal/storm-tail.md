@@ -91,6 +91,33 @@ With the same servers and load, a fifth device core removed that tail.
 **Not established:** that this is the whole cause at full size. The tail needed a fifth less device CPU than the full storm's share, and its median rose too, where
 the full storm's was 10 ms. Three servers relay no session. The library's own CPU time was not compared with 0.2.0's.
 
+### The full size
+
+Two runs of 6871c830, which limits the observers, with new seeds on an otherwise idle VM: `homestate-sim run workloads/storm.toml --out DIR`.
+Gate and propagation are those of the online cohort, unless noted.
+
+| Measure | Seed 20289484 | Seed 20284244 | The file's criterion |
+|---|---|---|---|
+| Result, promise violations | Pass, 0 | Pass, 0 | |
+| Reconnect p50 and p99 | -2.2, 199 | 13.8, 355 | 250: met, missed |
+| Held p50 and p99 | -4.7, 204 | 10.2, 369 | 100: missed |
+| Gate p99 before the storm | 8.9 | 8.6 | 10: met |
+| Gate p99 in the storm | 10.1 | 19.4 | 10: missed |
+| Gate p99 of all cohorts, whole run | 30 | 173 | |
+| Propagation p99 | 15.6 | 17.6 | 25: met |
+| Propagation p99 of all cohorts | 16.8 | 47.8 | |
+| Upload and download amplification | 1.01, 1.04 | 1.02, 1.04 | 1.5: met |
+| Runner's lag p99 | 0.59 | 1.22 | |
+| Device and server CPU, s | 561, 145 | 584, 155 | |
+| Note: the devices' use of their 20 cores | 83% at 28 s | 80% at 31 s | |
+| Note: mean steal time | No note | 0.3 cores | |
+
+`memory_gib_each` was not enforced, so the page cache was unlimited. The servers' peak RSS was 213 and 228 MB.
+
+Reconnect and held p99 are below the 505 and 564 ms of the one run before the limit, but 1.7 to 3.2 times those of 0.2.0. The second run's gate p99
+in the storm is worse than that run's 13 ms. So the observers were probably only a part of the cause. The devices used a third more CPU time than the
+424 s in this file's first table, which was not profiled. Other commits and the seeds differ too, so these runs do not isolate the limit's gain.
+
 ## What bounds the gate
 
 The median excess is 5.1 ms: 0.6 until the request leaves, 3.7 on the link and in the servers, and 0.9 until the

@@ -1,7 +1,7 @@
 # The targets of 0.4.0
 
 Which of the release's targets are met? The verdicts are model-labelled. Each link has the figures and their method. Most rest on one run, and
-only [the comparison with earlier releases](cost-of-0.4.0.md) is of the release's last data path.
+[the comparison with earlier releases](cost-of-0.4.0.md) precedes the last fixes of admission and catch-up.
 
 | Area | Target | Verdict |
 |---|---|---|
@@ -12,6 +12,7 @@ only [the comparison with earlier releases](cost-of-0.4.0.md) is of the release'
 | Structure | No import cycle between the core's layers, and one table of operations | Met |
 | | No type has over 60 methods | Missed by ten, among them `Store` (183, private ones included), `Device` (100) and the simulator's `Household` (201) |
 | | A real field for each side channel | Missed for delegation and acknowledgements |
+| | A README of 900 words, and 30,000 in `docs/` | Met |
 | | CI within 25 minutes with every platform | Met with a warm build |
 | Outages | The criteria of `dead-sessions`, `outage-restart` and `region-loss` | [Met](gate-tail.md#the-workloads), except that gate p99 before the region's loss depends on the seed |
 | | No online gate wait over 2 s when a region is lost | Met in the workloads and the stand-in, and [missed](../docs/scale.md) with 350,000 devices or more |
@@ -23,7 +24,7 @@ only [the comparison with earlier releases](cost-of-0.4.0.md) is of the release'
 | Speed | Ten times PostgreSQL's reconnects; three times its commits per CPU second; twice its commit rate; 4 ms; six times one core on eight | [All missed](../docs/performance.md) |
 | | A household's week in 6 CPU s and 150 MB | [Met without its erase](steady-state.md), and narrowly missed with it |
 | | Two round trips | [Met with TCP Fast Open](round-trips.md) |
-| | The tail's workloads | Partly met. `storm` misses its latency targets |
+| | The tail's workloads | Partly met. `storm` misses its latency targets, and its tail is [longer than on 0.2.0](storm-tail.md) |
 | | The device | [Met](device-syncs.md) for the syncs of a `get` and an escrow action. The other rows are missed, and `recall` was not timed again |
 | Family | At most 3% for an action that uses none of it | Missed: [the audit trail](gate-time.md) costs 10 to 15% |
 | Privacy | A watch's storage and join | Met; the join was timed without the link's delay |

@@ -416,7 +416,7 @@ of release builds fall far short of 100,000 seeds.
 
 ### The long run of f4036446
 
-Its seeds begin at 2800000000.
+Of 32,000 seeds from 2800000000 with `--all-features`, 8 failed. The other 68,000 of the target were not run.
 
 | Seeds | At fault | Cause | State |
 |---|---|---|---|
@@ -425,6 +425,9 @@ Its seeds begin at 2800000000.
 | 2800002802 | Product, probably | A restore lost the commit of a dependent action, and after an override the gate committed it again. Its original write then returned, and made the dependency `contested`. No write was lost and no effect repeated | **Open.** The device had a copy, and `list_gate_actors` omits a record's `earlier_writes`, so it may take that write for the copy's |
 | 2800010366 | Not traced | A store's third repair lost nothing, and made a commit `unverifiable`. Its first repair had an incomplete list of losses, which may still start the search for lost watches | **Open** |
 | 2800020806 | Not traced | An action is refused as `group_failed`, and the checker finds no cause in its group | **Open** |
+| 2800023396 | Not traced | A restored store's held action lost its content, although no document was destroyed | **Open** |
+| 2800025713 | Not traced | Actions were still held by a restore at the drain's timeout | **Open** |
+| 2800027518 | Not traced | A put that is concurrent with an erasure is not flagged. fdd7019f later fixed one cause of that, which may be this one | **Open** |
 
 ### Overtaking
 

@@ -19,8 +19,9 @@ leak; **3** is any other broken promise. What no implementation can promise is i
 |---|---|
 """
 PAGE_FOOTER = """
-About one in 2,000 [simulated histories](../journal/simulator.md#all-features-together) with all features fails.
-Those failures have no scripts.
+About one in 4,000 [simulated histories](../journal/simulator.md#the-long-run-of-f4036446) with all features fails,
+and those have no scripts. They include a false `contested`, a needless `group_failed`, an unflagged put beside an
+erasure, and actions that stay held.
 """
 
 

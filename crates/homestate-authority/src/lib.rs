@@ -25,6 +25,7 @@ mod hello;
 mod household;
 mod ingest;
 mod item_cache;
+mod key_index;
 mod leaves;
 mod maintenance;
 mod markers;

@@ -18,6 +18,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 use super::{
     item_cache::ItemCache,
+    key_index::KeyIndex,
     quota_enforcer::{count_raw_bytes, count_write_bytes},
     shared_scan::SharedScan,
 };
@@ -42,6 +43,12 @@ struct PendingWrite {
     value: Bytes,
     basis: CausalContext,
     ends_transaction: bool,
+}
+
+impl AsRef<str> for PendingWrite {
+    fn as_ref(&self) -> &str {
+        &self.key
+    }
 }
 
 impl PendingWrite {
@@ -78,6 +85,8 @@ pub(super) struct Overlay<'a> {
     /// The position of the last record's last write. `writes` follow it.
     record_head: Position,
     writes: Vec<PendingWrite>,
+    /// Covers the first of `writes`. A read extends it.
+    write_index: KeyIndex,
     /// The size of the uploaded batches as they are encoded, and of the authority's writes before elision and compression.
     round_bytes: u64,
     sequences: FxHashMap<ActorId, u64>,
@@ -102,6 +111,7 @@ impl<'a> Overlay<'a> {
             records: Vec::with_capacity(1),
             record_head: committed_head.position,
             writes: Vec::new(),
+            write_index: KeyIndex::default(),
             round_bytes: 0,
             sequences: FxHashMap::default(),
             device: DeviceId::CLOUD,
@@ -176,7 +186,8 @@ impl<'a> Overlay<'a> {
         let result = step(self);
         if result.is_err() {
             self.item_cache.clear();
-            for write in self.writes.drain(write_count..).rev() {
+            for (offset, write) in self.writes.drain(write_count..).enumerate().rev() {
+                self.write_index.remove_last(&write.key, write_count + offset);
                 self.sequences.insert(write.version.actor, write.version.sequence - 1);
             }
             self.round_bytes = round_bytes;
@@ -362,6 +373,7 @@ impl<'a> Overlay<'a> {
             ..MIN_COMPRESSED_ROUND_BYTES => BatchBuilder::finish_uncompressed,
             _ => BatchBuilder::finish,
         };
+        self.write_index = KeyIndex::default();
         for write in std::mem::take(&mut self.writes) {
             builder.push(&write.get_header(self.now_ms), &write.value);
             if write.ends_transaction && builder.get_raw_bytes() >= max_batch_bytes {
@@ -378,21 +390,22 @@ impl<'a> Overlay<'a> {
         self.apply_round_writes(item)
     }
 
-    fn apply_round_writes(&self, Item { key, mut versions }: Item) -> Result<Item> {
+    fn apply_round_writes(&mut self, Item { key, mut versions }: Item) -> Result<Item> {
         for record in &self.records {
             record.apply_to_item(&key, &mut versions, &self.system_values)?;
         }
-        for (position, write) in (self.record_head + 1..).zip(&self.writes).filter(|(_, write)| write.key == key) {
+        for index in self.write_index.find_key(&self.writes, &key) {
+            let (position, write) = (self.record_head + 1 + index as u64, &self.writes[index]);
             write.get_header(self.now_ms).apply_to(&mut versions, Some(position), || Ok(write.value.clone()))?;
         }
         Ok(Item::new(key, versions))
     }
 
-    fn find_pending_keys(&self, prefix: &str, after_key: Option<&str>) -> BTreeSet<String> {
+    fn find_pending_keys(&mut self, prefix: &str, after_key: Option<&str>) -> BTreeSet<String> {
         let is_match = |key: &[u8]| is_under_prefix(key, prefix) && Some(key) > after_key.map(str::as_bytes);
         let batches = self.records.iter().map(|record| &record.batch).filter(|batch| batch.keys.may_contain(prefix));
         let record_keys = batches.flat_map(|batch| find_entries(&batch.versions, &batch.keys, is_match));
-        let write_keys = self.writes.iter().map(|write| write.key.as_str()).filter(|key| is_match(key.as_bytes()));
+        let write_keys = self.write_index.find_prefix(&self.writes, prefix).filter(|key| is_match(key.as_bytes()));
         record_keys.map(|entry| entry.header.key).chain(write_keys).map(str::to_owned).collect()
     }
 }

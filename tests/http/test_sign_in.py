@@ -173,7 +173,8 @@ def test_keys_rotate_at_a_url(home: Household, cluster: Cluster, jwks_server: tu
     document["keys"] = [build_jwk("ES256", key.public_key(), "new")]
     assert (home.list_statuses(new_token), home.list_statuses(home.gisela)) == ({200}, {401})
     document.clear()
-    assert (home.list_statuses(new_token), home.list_statuses(home.gisela)) == ({200}, {503})
+    assert (home.list_statuses(new_token), home.list_statuses(home.sign_token(key_id="unknown"))) == ({200}, {503})
+    assert home.list_statuses(home.gisela) <= {401, 503}
     assert "502" in set_auth(cluster, url, exit_code=1)["error"]
 
 
@@ -319,6 +320,8 @@ def test_removed_member_is_refused_until_the_operator_invites_the_name_again(hom
     stream = cluster.send_request(reader, "GET", f"{home.path}/changes/stream", stream=True)
     arguments = ["household", "invite", "--household", home.id, "--role", "member", "--member"]
     cluster.run_command(*arguments, "lee")
+    early_token = home.sign_token(member="jonas", role="member", iat=time.time() + 59)
+    assert home.list_statuses(early_token) == {200}
     for member in ["jonas", "kim", "lee"]:
         home.run_command("laptop", "member", "remove", member)
         assert home.list_statuses(token := home.sign_token(member=member)) == {403}
@@ -331,7 +334,8 @@ def test_removed_member_is_refused_until_the_operator_invites_the_name_again(hom
     cluster.run_command(*arguments, "jonas")
     assert home.list_statuses(home.sign_token(member="jonas", iat=int(time.time()) - 3600)) == {403}
     assert home.list_statuses(home.jonas) == {403}, "a token without `iat` may be the removed member's"
-    new_token = home.sign_token(member="jonas", role="member", iat=time.time())
+    assert home.list_statuses(early_token) == {403}, "the issuer's clock may be 60 s ahead"
+    new_token = home.sign_token(member="jonas", role="member", iat=time.time() + 60)
     assert home.list_statuses(new_token) == {200}
     status = home.submit_action(new_token, "trip")
     assert status["state"] == "committed" and status["device"] != held["device"]

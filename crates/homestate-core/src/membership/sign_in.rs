@@ -15,6 +15,9 @@ use crate::{
     view::{ItemView, Transaction},
 };
 
+/// The issuer's clock may be this far ahead. An expiry has no such allowance.
+pub const NOT_BEFORE_LEEWAY_S: u64 = 60;
+
 fn build_removal_error(member: &str) -> Error {
     Error::PermissionDenied(format!("member {member:?} was removed from the household"))
 }
@@ -44,14 +47,19 @@ pub fn resolve_principal(view: &mut dyn ItemView, member: &str, role: Role) -> R
 }
 
 /// Fails unless the token was issued after the last removal of the name of `principal`: it may be an earlier member's.
+/// `issued_at_ms` is from the issuer's clock.
 pub fn check_issue_time(view: &mut dyn ItemView, principal: &Principal, issued_at_ms: Option<i64>) -> Result<()> {
     let Some(previous) = (principal.device.0 as u8).checked_sub(1) else { return Ok(()) };
     let record = get_device(view, DeviceId::for_sign_in(&principal.member, previous))?;
+    let leeway_ms = NOT_BEFORE_LEEWAY_S as i64 * 1000;
     match record.and_then(|record| record.removed_at_ms) {
-        Some(removed_at_ms) if issued_at_ms <= Some(removed_at_ms) => Err(Error::PermissionDenied(format!(
-            "member {:?} was removed from the household, so its token needs an `iat` after that removal",
-            principal.member
-        ))),
+        Some(removed_at_ms) if issued_at_ms <= Some(removed_at_ms.saturating_add(leeway_ms)) => {
+            Err(Error::PermissionDenied(format!(
+                "member {:?} was removed from the household, so its token needs an `iat` over {NOT_BEFORE_LEEWAY_S} s after \
+             that removal",
+                principal.member
+            )))
+        }
         _ => Ok(()),
     }
 }

@@ -72,6 +72,10 @@ impl KeySet {
         self.0.is_empty()
     }
 
+    pub fn list_ids(&self) -> Vec<String> {
+        self.0.iter().filter_map(|(jwk, _)| jwk.common.key_id.clone()).collect()
+    }
+
     /// Returns a JWKS without any private parameter or certificate chain of the parsed one.
     pub fn encode_public_keys(&self) -> String {
         let mut keys = Vec::from_iter(self.0.iter().map(|(jwk, _)| jwk.clone()));

@@ -13,7 +13,9 @@ use std::{
 
 use axum::{Extension, Json, extract::State};
 use homestate_consensus::CommandId;
-use homestate_core::{Error, HouseholdId, Role, scope::CLOUD_MEMBER, system::SystemValue};
+use homestate_core::{
+    Error, HouseholdId, Role, membership::sign_in::NOT_BEFORE_LEEWAY_S, scope::CLOUD_MEMBER, system::SystemValue,
+};
 use jsonwebtoken::{AlgorithmFamily, Validation, errors::ErrorKind};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -25,8 +27,6 @@ use crate::{Node, NodeError, NodeResult, admin::Done, forward, http::JsonBody};
 pub(crate) const SIGN_IN_RECORD: &str = "sign_in";
 /// The cluster map has 64 KiB for all settings.
 const MAX_SETTING_BYTES: usize = 24 << 10;
-/// The issuer's clock may be this far ahead. An expiry has no such allowance.
-const NOT_BEFORE_LEEWAY_S: u64 = 60;
 /// An open stream's token is verified again this often, because its key may have been withdrawn.
 const STREAM_CHECK_INTERVAL: Duration = Duration::from_secs(30);
 

@@ -6,6 +6,7 @@ import { DeviceClient } from "./device-client.js";
 import type { EffectSource, PendingEffect } from "./effects.js";
 import { HomestateError } from "./errors.js";
 import { type HttpOptions, HttpTransport } from "./http.js";
+import { decodeJson } from "./json.js";
 import type { ChangePage, OptionsOf } from "./types.js";
 
 export interface DaemonOptions extends HttpOptions {
@@ -62,7 +63,7 @@ export class DaemonClient extends DeviceClient {
     const { headers, events } = await this.#handlerTransport.openStream("/v1/effect/stream", filter, 0);
     const offsetMs = Number(headers.get("homestate-uptime-ms")) - startedAtMs;
     async function* parseEffects(): AsyncGenerator<PendingEffect> {
-      for await (const { event, data } of events) if (event === "effect") yield JSON.parse(data);
+      for await (const { event, data } of events) if (event === "effect") yield decodeJson<PendingEffect>(data);
     }
     return {
       effects: parseEffects(),

@@ -2,8 +2,8 @@ import { type AddonDevice, convertError, loadAddon } from "./addon.js";
 import { DeviceClient } from "./device-client.js";
 import { type EffectSource, isInHandler, type PendingEffect } from "./effects.js";
 import { HomestateError } from "./errors.js";
+import { decodeJson, encodeJson } from "./json.js";
 import type { ArgumentsOf, ChangePage, DeviceOperations, OptionsOf, ResultOf } from "./types.js";
-import { encodeJson } from "./values.js";
 
 export interface OpenOptions {
   /** Holds the rollback guard, and must be excluded from backups. By default it is under `XDG_STATE_HOME`. */
@@ -42,7 +42,7 @@ export class Device extends DeviceClient {
   }
 
   protected async execute(name: string, parameters: object, isApprover = false): Promise<unknown> {
-    return JSON.parse(await this.#device.call(name, encodeJson(parameters), isApprover).catch(convertError));
+    return decodeJson(await this.#device.call(name, encodeJson(parameters), isApprover).catch(convertError));
   }
 
   /** As `call`, with the rights of `approval-token`, as `action/approve` needs. Call it only on a person's word. */
@@ -69,7 +69,7 @@ export class Device extends DeviceClient {
   protected async openEffectStream(filter: object): Promise<Omit<EffectSource, "closeStream">> {
     const stream = await this.#device.subscribeEffects(encodeJson(filter)).catch(convertError);
     async function* receiveEffects(): AsyncGenerator<PendingEffect> {
-      for (let text; (text = await stream.receiveEffect()) !== null;) yield JSON.parse(text);
+      for (let text; (text = await stream.receiveEffect()) !== null;) yield decodeJson<PendingEffect>(text);
     }
     const finishEffect = (report: object) => this.execute("effect/finish", report);
     return { effects: receiveEffects(), getUptimeMs: loadAddon().getUptimeMs, finishEffect };

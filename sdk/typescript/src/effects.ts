@@ -3,8 +3,8 @@
 import { AsyncLocalStorage } from "node:async_hooks";
 
 import { isUnavailable } from "./errors.js";
+import { encodeJson } from "./json.js";
 import type { Effect, OptionsOf } from "./types.js";
-import { encodeJson } from "./values.js";
 
 /** Throw it from a handler only if certainly nothing has happened. The action is refunded. */
 export class EffectFailed extends Error {

@@ -5,8 +5,8 @@ import { EventSourceParserStream } from "eventsource-parser/stream";
 
 import { HomestateError, isUnavailable, parseError } from "./errors.js";
 import { readPaths } from "./generated/device.js";
+import { decodeJson, encodeJson } from "./json.js";
 import type { ChangePage, Item } from "./types.js";
-import { encodeJson } from "./values.js";
 
 /** A retry of these has no second effect, because of an id in their parameters. */
 const IDEMPOTENT_OPERATIONS = new Set([
@@ -117,7 +117,8 @@ export class HttpTransport {
       try {
         const response = await this.#send(baseUrl + path, { method: "POST", body, signal: attempt.signal });
         return await response
-          .json()
+          .text()
+          .then(decodeJson)
           .catch((cause: unknown) => Promise.reject(buildUnavailableError(baseUrl + path, cause)));
       } finally {
         attempt.finish();

@@ -1,38 +1,17 @@
 /** Conversions between items and JavaScript values. */
 
 import { HomestateError } from "./errors.js";
+import { encodeJson } from "./json.js";
 import type { Item } from "./types.js";
 
 /** A string is stored as its content, bytes as they are, and anything else as its JSON text. */
-export type Value = string | Uint8Array | number | boolean | object;
+export type Value = string | Uint8Array | number | bigint | boolean | object;
 
 export function encodeValue(value: Value): { value: string } | { value_base64: string } {
   if (value instanceof Uint8Array) {
     return { value_base64: btoa(Array.from(value, (byte) => String.fromCharCode(byte)).join("")) };
   }
   return { value: typeof value === "string" ? value : encodeJson(value) };
-}
-
-/** As `JSON.stringify`, and refuses what that would silently change to `null` or `{}`. */
-export function encodeJson(document: unknown): string {
-  if (document === null || document === undefined) {
-    throw new HomestateError("invalid_input", `the value is ${document}; call delete to remove a key`);
-  }
-  return JSON.stringify(document, (name, value: unknown) => {
-    const isBinary = value instanceof ArrayBuffer || ArrayBuffer.isView(value);
-    if (
-      (typeof value === "number" && !Number.isFinite(value)) ||
-      isBinary ||
-      value instanceof Map ||
-      value instanceof Set
-    ) {
-      throw new HomestateError(
-        "invalid_input",
-        `${name || "the value"} is ${isBinary ? "binary" : value}, which JSON cannot represent`,
-      );
-    }
-    return value;
-  });
 }
 
 function getOnlyVersion(item: Item): Item["versions"][number] | undefined {

@@ -1,6 +1,7 @@
 import { Webhook } from "standardwebhooks";
 
 import { HomestateError } from "./errors.js";
+import { decodeJson } from "./json.js";
 import type { Effect } from "./types.js";
 
 export interface WebhookEvent {
@@ -27,8 +28,9 @@ export function verifyWebhook(
   const fields = Object.fromEntries(entries.map(([name, value]) => [name.toLowerCase(), String(value ?? "")]));
   const webhook = new Webhook(secret.trim());
   try {
-    const event = webhook.verify(typeof body === "string" ? body : new TextDecoder().decode(body), fields);
-    return { ...(event as WebhookEvent), id: fields["webhook-id"]! };
+    const text = typeof body === "string" ? body : new TextDecoder().decode(body);
+    webhook.verify(text, fields);
+    return { ...decodeJson<WebhookEvent>(text), id: fields["webhook-id"]! };
   } catch (cause) {
     throw new HomestateError("unauthenticated", `the webhook is not authentic: ${(cause as Error).message}`, { cause });
   }

@@ -38,12 +38,13 @@ after(async () => {
 
 test("a node's webhook is authentic, and a changed one is not", async () => {
   const household = cluster.buildClient().openHousehold(cluster.createHousehold());
-  await household.submitAction({ request_id: "trip", kind: "book", executor: "cloud", payload: { to: "Zürich" } });
+  const payload = { to: "Zürich", order_id: 1234567890123456789n };
+  await household.submitAction({ request_id: "trip", kind: "book", executor: "cloud", payload });
   await waitUntil(async () => (await household.getActionStatus("trip")).outcome === "succeeded");
   const { body, headers, event } = webhooks[0]!;
   assert.deepEqual(
     [event.id, event.data.household, event.data.payload],
-    [headers["webhook-id"], household.household, { to: "Zürich" }],
+    [headers["webhook-id"], household.household, payload],
   );
   const unauthenticated = { code: "unauthenticated" };
   assert.throws(() => verifyWebhook(body.toString().replace("trip", "trap"), headers, WEBHOOK_SECRET), unauthenticated);

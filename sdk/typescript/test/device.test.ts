@@ -62,6 +62,20 @@ const setups: [string, (context: TestContext) => Promise<{ laptop: DeviceClient;
 
 for (const [name, setUp] of setups) {
   describe(name, () => {
+    test("an effect and an audit have a payload's exact integers", async (context) => {
+      const { laptop } = await setUp(context);
+      const payload = {
+        ids: [1234567890123456789n, -(2n ** 53n), 10n ** 30n, Number.MAX_SAFE_INTEGER, 0.1234567890123456],
+        text: 'id ": 1234567890123456789 \\',
+      };
+      const payloads: unknown[] = [];
+      const worker = await laptop.startEffectHandler((effect) => payloads.push(effect.payload) && effect.payload);
+      const status = await laptop.submitAction({ request_id: "refund", kind: "refund", executor: "device", payload });
+      await worker.stop();
+      const audit = await laptop.call("action/audit", { request_id: "refund" });
+      assert.deepEqual([...payloads, status.result, audit.payload], [payload, payload, payload]);
+    });
+
     test("values are stored unchanged or refused", async (context) => {
       const { laptop } = await setUp(context);
       for (const [value, expected] of [

@@ -205,4 +205,5 @@ define_operations! {
     Write "effect/finish" FinishEffect -> Empty, Device, Denied, "Return the outcome of an effect received from the effect stream.";
     Write "effect/close" CloseEffectStream -> Empty, Device, Denied, "End an effect stream once its effects are finished.";
     Write "write/delegated" DelegatedWrite -> Written, Device, Denied, "Write with the rights of the MCP server's model.";
+    Write "erase/delegated" DelegatedErase -> Erased, Device, Denied, "Erase with the rights of the MCP server's model.";
 }

@@ -7,6 +7,7 @@
 use homestate_core::{
     DeviceId, Error, Position, Principal, Result, Role, Version,
     contract::{self, ACTION_PREFIX, ErasedRange},
+    delegation::Delegation,
     erasure::{self, DeletedScope, ErasedWrites, Erasure, ErasureExtent, RECORD_PREFIX, Request, Response},
     membership,
     scope::{self, ScopeId, ScopeRecord, StoredScopeKey},
@@ -197,13 +198,17 @@ impl Authority {
 impl Evaluator<'_> {
     pub fn evaluate_erasure_request(&mut self, principal: &Principal, request: Request) -> Result<Response> {
         let (overlay, state) = (&mut self.overlay, &mut self.household.erasure);
+        let delegation = match &request {
+            Request::EraseDelegated { allowed_prefixes, .. } => Some(Delegation::new(allowed_prefixes.clone())),
+            _ => None,
+        };
         match request {
-            Request::Erase { id, prefix } => {
+            Request::Erase { id, prefix } | Request::EraseDelegated { id, prefix, .. } => {
                 let name = format!("{id:016x}");
                 if !overlay.get_item(&build_completion_key(&format!("{RECORD_PREFIX}{name}")))?.is_absent() {
                     return Ok(Response::Erased);
                 }
-                contract::check_erasure_permission(overlay, principal, &prefix)?;
+                contract::check_erasure_permission(overlay, principal, delegation.as_ref(), &prefix)?;
                 state.start_job(overlay, &name, prefix, false)?;
             }
             Request::DeleteScope(id) if state.deleted_scopes.contains(&id) => return Ok(Response::Erased),

@@ -72,6 +72,11 @@ impl Delegation {
         })
     }
 
+    /// As [`Self::find_violation`], for a delete of `key` that removes a value.
+    pub(crate) fn find_removal_violation(&self, policy: &Policy, principal: &Principal, key: &str) -> Option<String> {
+        Self { removes_value: true, ..self.clone() }.find_violation(policy, principal, key, true)
+    }
+
     /// Returns the ends of the declaring keys: an empty one, and `/PREFIX` for each allowed prefix.
     fn list_suffixes(&self) -> impl Iterator<Item = String> {
         std::iter::once(String::new()).chain(self.allowed_prefixes.iter().map(|prefix| format!("/{prefix}")))

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use homestate_core::{
     self as core,
+    delegation::Delegation,
     erasure::{Request, Response},
     request,
 };
@@ -23,16 +24,33 @@ impl Device {
     /// It cannot be undone. On return this device's files no longer hold them. See [`Self::wait_for_erasure`] for the cloud's.
     /// A put that its device has not uploaded yet arrives later, as a conflict with a delete.
     pub async fn erase<'a>(&self, scope: impl Into<Option<&'a str>>, prefix: &str) -> Result<()> {
-        self.erase_as(None, scope.into(), prefix).await
+        self.erase_as(None, None, scope.into(), prefix).await
     }
 
     /// As [`Self::erase`]. It counts as a read of the emptied prefix by `caller` or this handle, whose next put is thus no conflict.
+    /// The authority checks it against `delegation` too.
     #[doc(hidden)]
-    pub async fn erase_as(&self, caller: Option<&Caller>, scope: Option<&str>, prefix: &str) -> Result<()> {
+    pub async fn erase_as(
+        &self,
+        caller: Option<&Caller>,
+        delegation: Option<Delegation>,
+        scope: Option<&str>,
+        prefix: &str,
+    ) -> Result<()> {
         let (id, prefix) =
             (self.get_random().generate_u64(), self.open_scope(scope)?.get_scope().encode_prefix(prefix)?);
-        let result = self.run_erasure(Request::Erase { id, prefix: prefix.clone() }).await;
-        result.map_err(|error| self.decode_error(error))?;
+        let request = match delegation {
+            Some(delegation) => {
+                delegation.validate()?;
+                Request::EraseDelegated {
+                    id,
+                    prefix: prefix.clone(),
+                    allowed_prefixes: delegation.allowed_prefixes.to_vec(),
+                }
+            }
+            None => Request::Erase { id, prefix: prefix.clone() },
+        };
+        self.run_erasure(request).await.map_err(|error| self.decode_error(error))?;
         self.find_erasure_token(&prefix)?
             .iter()
             .for_each(|token| caller.unwrap_or(self.get_caller()).record_read(token));

@@ -5,6 +5,7 @@ use std::time::Duration;
 use homestate::{Device, StoreTransaction};
 use homestate_core::{
     Role,
+    delegation::Delegation,
     membership::{list_devices_and_sign_ins, list_invites},
 };
 use schemars::JsonSchema;
@@ -53,11 +54,32 @@ pub struct Erase {
     pub timeout_s: Option<f64>,
 }
 
+impl Erase {
+    async fn execute_with(self, backend: &LocalBackend, delegation: Option<Delegation>) -> Result<Erased> {
+        let (device, timeout) = (backend.require_cloud()?, get_erasure_timeout(self.wait, self.timeout_s)?);
+        device.erase_as(backend.get_caller().as_deref(), delegation, self.scope.as_deref(), &self.prefix).await?;
+        finish_erasure(device, timeout).await
+    }
+}
+
 impl ExecuteOnDevice for Erase {
     async fn execute(self, backend: &LocalBackend) -> Result<Erased> {
-        let (device, timeout) = (backend.require_cloud()?, get_erasure_timeout(self.wait, self.timeout_s)?);
-        device.erase_as(backend.get_caller().as_deref(), self.scope.as_deref(), &self.prefix).await?;
-        finish_erasure(device, timeout).await
+        self.execute_with(backend, None).await
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct DelegatedErase {
+    pub erase: Erase,
+    /// Under these prefixes the erasure has the device's rights.
+    #[serde(default)]
+    pub allowed_prefixes: Vec<String>,
+}
+
+impl ExecuteOnDevice for DelegatedErase {
+    async fn execute(self, backend: &LocalBackend) -> Result<Erased> {
+        self.erase.execute_with(backend, Some(Delegation::new(self.allowed_prefixes))).await
     }
 }
 

@@ -1,12 +1,12 @@
 //! What the model may erase: nothing by default, because an erasure cannot be undone and takes keys that it has not read.
 
 use anyhow::{Result, ensure};
-use homestate_api::{Erase, Erased};
+use homestate_api::{DelegatedErase, Erase, Erased};
 use homestate_core::contract::GRANT_PREFIX;
 use schemars::JsonSchema;
 use serde::Deserialize;
 
-use super::scopes::ScopeLimit;
+use super::session::Session;
 use crate::target::Target;
 
 pub const TOOL_NAME: &str = "erase";
@@ -33,13 +33,15 @@ pub struct EraseParameters {
 pub async fn erase_prefix(
     target: &Target,
     erasable_prefixes: &[String],
-    scopes: &ScopeLimit,
+    session: &Session,
     EraseParameters { scope, prefix }: EraseParameters,
 ) -> Result<Erased> {
-    scopes.check_scope(&scope)?;
+    session.scopes.check_scope(&scope)?;
     ensure!(
         erasable_prefixes.iter().any(|allowed| prefix.starts_with(allowed)),
         "you may erase only under {erasable_prefixes:?}; ask the user to run `homestate erase`"
     );
-    Ok(target.call(Erase { prefix, scope, wait: false, timeout_s: None }).await?)
+    let allowed_prefixes = session.rights.list_overlapping_prefixes(&prefix);
+    let erase = Erase { prefix, scope, wait: false, timeout_s: None };
+    Ok(target.call(DelegatedErase { erase, allowed_prefixes }).await?)
 }

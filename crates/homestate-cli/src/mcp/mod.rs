@@ -291,7 +291,7 @@ impl Server {
     #[tool(annotations(destructive_hint = true))]
     async fn erase(&self, call: Parameters<erasure::EraseParameters>) -> CallToolResult {
         self.run_tool(call, async |session, target, input| {
-            erasure::erase_prefix(target, &self.erasable_prefixes, &session.scopes, input).await
+            erasure::erase_prefix(target, &self.erasable_prefixes, session, input).await
         })
         .await
     }
@@ -363,10 +363,7 @@ impl Server {
     /// Show the state and outcome of an action that was submitted earlier.
     #[tool(annotations(read_only_hint = true))]
     async fn get_action_status(&self, call: Parameters<GetActionStatus>) -> CallToolResult {
-        self.run_tool(call, async |session, target, input| {
-            Ok(session.present_status(session.scopes.check_status(target.call(input).await?)?))
-        })
-        .await
+        self.run_tool(call, async |session, target, input| session.present_status(target.call(input).await?)).await
     }
 
     /// Answer "why did it do that?": what an action read, its payload, the policy, who submitted and who approved it, and

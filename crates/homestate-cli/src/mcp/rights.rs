@@ -59,6 +59,12 @@ impl WriteRights {
         Delegation::new(self.allowed_prefixes.iter().filter(is_used).cloned().collect())
     }
 
+    /// Returns the allowed prefixes that share a key with `prefix`.
+    pub fn list_overlapping_prefixes(&self, prefix: &str) -> Vec<String> {
+        let overlaps = |allowed: &&String| prefix.starts_with(*allowed) || allowed.starts_with(prefix);
+        self.allowed_prefixes.iter().filter(overlaps).cloned().collect()
+    }
+
     async fn get_principal(&mut self, target: &Target) -> Result<Principal> {
         if let Some(principal) = &self.principal {
             return Ok(principal.clone());

@@ -47,7 +47,7 @@ pub struct Session {
     hasher: RandomState,
     /// By `next_page`, oldest first.
     unfinished_reads: VecDeque<(String, PagedRead)>,
-    rights: WriteRights,
+    pub rights: WriteRights,
     pub scopes: ScopeLimit,
     effect_command: Option<EffectCommand>,
     is_offline: bool,
@@ -275,7 +275,7 @@ impl Session {
         let status = target.call_with_handler(ExplainAction { action }, self.effect_command.clone(), filter).await?;
         let is_new_hold = status.state == ActionState::Held
             && !target.call(GetActionStatus { request_id }).await.is_ok_and(|known| known.device == status.device);
-        let mut presented = self.present_status(status);
+        let mut presented = self.present_status(status)?;
         if is_new_hold {
             presented.next_step =
                 Some("Nothing was submitted. Call submit_action, which gets the action decided or holds it.");
@@ -350,7 +350,7 @@ impl Session {
                         "{}. An action with this request_id exists; to retry it, do not take a new request_id. Its status \
                      is {}",
                         format!("{error:#}").trim_end_matches("; use a new request_id"),
-                        serde_json::to_string(&earlier)?
+                        serde_json::to_string(&self.scopes.check_status(earlier)?)?
                     )
                 }
                 _ => return Err(error),
@@ -362,7 +362,7 @@ impl Session {
         }
         // The actions are saved. The next write or action repeats this step, and fails with it.
         let _ = self.reads.absorb_action_writes(target).await;
-        Ok(statuses.into_iter().map(|status| self.present_status(status)).collect())
+        statuses.into_iter().map(|status| self.present_status(status)).collect()
     }
 
     pub async fn cancel_action(&self, target: &Target, request: CancelAction) -> Result<ActionStatus> {
@@ -479,11 +479,13 @@ impl Session {
         Ok(reads)
     }
 
-    pub fn present_status(&self, status: ActionStatus) -> PresentedStatus {
+    /// Any `status` may be that of another caller's action, which has read other scopes.
+    pub fn present_status(&self, status: ActionStatus) -> Result<PresentedStatus> {
+        let status = self.scopes.check_status(status)?;
         let keys = &status.changed_keys;
         let build_required_read = |name: &String| json!({ if name.ends_with('/') { "prefix" } else { "key" }: name });
         let (recall, next_step) = match (status.state, status.reason) {
-            (ActionState::Committed, _) => return PresentedStatus { status, recall: None, next_step: None },
+            (ActionState::Committed, _) => return Ok(PresentedStatus { status, recall: None, next_step: None }),
             (ActionState::Held, Some(Reason::NeedsApproval)) => (
                 Vec::new(),
                 "The action has not run. Only a person can approve it, with `homestate action approve` or in the \
@@ -520,7 +522,7 @@ impl Session {
             }
             _ => (Vec::new(), "The refusal is final and nothing ran. Tell the user the reason."),
         };
-        PresentedStatus { status, recall: Some(recall), next_step: Some(next_step) }
+        Ok(PresentedStatus { status, recall: Some(recall), next_step: Some(next_step) })
     }
 }
 

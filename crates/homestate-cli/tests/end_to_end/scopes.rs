@@ -352,4 +352,12 @@ fn status_shows_a_model_no_key_and_no_request_id_of_another_scope() {
         .map(|request_id| agent.call_tool("get_action_status", json!({ "request_id": request_id })));
     assert_eq!((&stale["changed_keys"], &repeated["reason"]), (&json!(["plain"]), &json!("duplicate")));
     assert!(!format!("{stale} {repeated}").contains("secret"), "{stale} {repeated}");
+    for request_id in ["stale", "repeated"] {
+        let action = json!({ "request_id": request_id, "kind": "note" });
+        let group = json!({ "group_id": "group", "actions": [action] });
+        for (tool, arguments) in [("submit_action", &action), ("explain_action", &action), ("submit_group", &group)] {
+            let result = agent.call_tool(tool, arguments.clone()).to_string();
+            assert!(!result.contains("secret"), "{tool}: {result}");
+        }
+    }
 }

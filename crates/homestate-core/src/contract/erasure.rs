@@ -208,13 +208,21 @@ pub(super) fn clear_refusal(view: &mut dyn ItemView, reads: &ReadSet, record: &m
     Ok(())
 }
 
-/// Fails unless `principal` may delete every key that can be under the stored `prefix`.
-pub fn check_erasure_permission(view: &mut dyn ItemView, principal: &Principal, prefix: &str) -> Result<()> {
+/// Fails unless `principal`, and its `delegation` if any, may delete every key that can be under the stored `prefix`.
+pub fn check_erasure_permission(
+    view: &mut dyn ItemView,
+    principal: &Principal,
+    delegation: Option<&Delegation>,
+    prefix: &str,
+) -> Result<()> {
     limits::validate_stored_prefix(prefix)?;
     let policy = get_policy(view)?;
-    let narrower_prefixes = policy.writers.keys().filter(|other| is_under_prefix(other.as_bytes(), prefix));
-    let mut names = narrower_prefixes.map(String::as_str).chain([prefix]);
-    let violation = names.find_map(|name| policy.find_write_violation(principal, name, true));
+    let rule_names = policy.writers.keys().chain(policy.kinds.values().flat_map(|kind| &kind.required_reads));
+    let narrower_names = rule_names.filter(|other| is_under_prefix(other.as_bytes(), prefix));
+    let violation = narrower_names.map(String::as_str).chain([prefix]).find_map(|name| {
+        let find_delegated_violation = || delegation?.find_removal_violation(&policy, principal, name);
+        policy.find_write_violation(principal, name, true).or_else(find_delegated_violation)
+    });
     let violation = violation.or(scope::find_write_violation(view, principal, prefix)?);
     violation.map_or(Ok(()), |description| Err(Error::PermissionDenied(description)))
 }

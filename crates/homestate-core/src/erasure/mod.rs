@@ -42,6 +42,12 @@ pub enum Request {
     },
     /// Answered by [`Response::Files`].
     CheckFiles,
+    /// As [`Self::Erase`], with the rights of a [`crate::delegation::Delegation`].
+    EraseDelegated {
+        id: u64,
+        prefix: String,
+        allowed_prefixes: Vec<String>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -195,3 +195,34 @@ fn too_many_allowed_prefixes_are_refused_before_the_save() {
     let keys: Vec<_> = page["items"].as_array().unwrap().iter().map(|item| &item["key"]).collect();
     assert_eq!(keys, ["action/256", "put/256"]);
 }
+
+#[test]
+fn a_model_erases_only_what_the_clouds_policy_lets_it_forget() {
+    let fixture = Fixture::start();
+    let [phone, laptop] = fixture.join_owners(["phone", "laptop"]);
+    let keys = ["memory/allergy/kim", "memory/diet", "memory/owner/seat", "memory/chat/1"];
+    keys.iter().for_each(|key| _ = phone.call(&["put", key, "old"]));
+    sync_devices(&[&phone, &laptop]);
+    let policy = json!({
+        "kinds": { "order": { "required_reads": ["memory/allergy/", "memory/diet"] } },
+        "writers": { "memory/owner/": { "roles": ["owner"] } },
+    });
+    phone.run_with_input(&["policy", "set", "-"], policy.to_string()).expect_json(0);
+    let count_values = || {
+        sync_devices(&[&phone]);
+        keys.map(|key| phone.get_values(key).len())
+    };
+
+    let agent = Agent::connect_with(&laptop, &["--allow-erase=memory/"]);
+    for prefix in ["memory/", "memory/a", "memory/allergy/", "memory/allergy/kim", "memory/diet", "memory/o"] {
+        let result = agent.call_tool("erase", json!({ "prefix": prefix }));
+        assert!(result["error"].as_str().is_some_and(|error| error.contains("the policy's")), "{prefix}: {result}");
+    }
+    assert!(agent.call_tool("erase", json!({ "prefix": "memory/chat/" }))["error"].is_null());
+    assert_eq!(count_values(), [1, 1, 1, 0]);
+
+    let agent = Agent::connect_with(&laptop, &["--allow-erase=memory/", "--allow-write=memory/allergy/"]);
+    assert!(agent.call_tool("erase", json!({ "prefix": "memory/" }))["error"].is_string());
+    assert!(agent.call_tool("erase", json!({ "prefix": "memory/a" }))["error"].is_null());
+    assert_eq!(count_values(), [0, 1, 1, 0]);
+}

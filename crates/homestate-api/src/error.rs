@@ -74,6 +74,7 @@ impl From<homestate::Error> for Error {
             DeviceError::Closed(CloseReason::Failed(homestate_core::Error::QuotaExceeded(_))) => {
                 ErrorCode::QuotaExceeded
             }
+            DeviceError::HandlerRunning { .. } => ErrorCode::Conflict,
             DeviceError::Untrusted { .. }
             | DeviceError::Closed(CloseReason::DeviceRemoved | CloseReason::HouseholdDeleted) => {
                 ErrorCode::PermissionDenied

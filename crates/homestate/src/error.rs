@@ -40,6 +40,12 @@ pub enum Error {
         /// The store's directory.
         directory: PathBuf,
     },
+    /// A report of `failed` or `not_run` was refused, because the effect may still happen.
+    #[error("{request_id:?} has a pending effect: its handler is running; report after it has ended")]
+    HandlerRunning {
+        /// The action's request id.
+        request_id: String,
+    },
     /// The store is from a later release.
     #[error("the store has format version {found}, but this release reads version {supported}; it was not changed")]
     UnsupportedFormat {

@@ -2,7 +2,6 @@
 
 mod callers;
 mod effects;
-mod handler_lock;
 
 use std::{io::BufRead, sync::Arc, time::Duration};
 
@@ -13,11 +12,11 @@ use parking_lot::Mutex;
 use tokio::task::block_in_place;
 use tokio_stream::wrappers::WatchStream;
 
+pub use self::effects::DefaultHandler;
 use self::{
     callers::{Callers, IdentifiedWrites},
     effects::EffectRouter,
 };
-pub use self::{effects::DefaultHandler, handler_lock::HandlerLock};
 use crate::{
     Backend, Error, ErrorCode, Imported, Operation, PendingEffect, Request, Response, Result, StreamEffects,
     operations::overwrites::check_overwrite,

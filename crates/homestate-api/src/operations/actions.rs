@@ -11,9 +11,8 @@ use tokio::task::block_in_place;
 
 use super::{read::build_page_error, sync::OPTIONAL_SYNC_TIMEOUT};
 use crate::{
-    Action, ActionState, ActionStatus, Error, ErrorCode, HandlerLock, LocalBackend, Outcome, Report, Result,
-    check_report_overwrites, convert_timeout, find_overwrite, is_saved_action, item::is_false, local::ExecuteOnDevice,
-    resolve_limit,
+    Action, ActionState, ActionStatus, LocalBackend, Outcome, Report, Result, check_report_overwrites, convert_timeout,
+    find_overwrite, is_saved_action, item::is_false, local::ExecuteOnDevice, resolve_limit,
 };
 
 pub const DEFAULT_ACTION_TIMEOUT_S: f64 = 15.0;
@@ -180,14 +179,6 @@ impl ExecuteOnDevice for ReportOutcome {
             let (stored_id, stored) = block_in_place(|| device.encode_report(&request_id, report.clone()))?;
             let principal = device.get_principal();
             backend.read_store(|view| check_report_overwrites(view, &stored_id, &stored, principal, &is_foreign))?;
-        }
-        // Such a report frees the idempotency key, so the effect could happen twice.
-        if matches!(report.outcome, Outcome::Failed | Outcome::NotRun)
-            && backend.get_device().get_directory().is_some_and(|path| HandlerLock::is_held(path, &request_id))
-        {
-            let message =
-                format!("{request_id:?} has a pending effect: its handler is running; report after it has ended");
-            return Err(Error::new(ErrorCode::Conflict, message));
         }
         Ok(match backend.require_cloud() {
             Ok(device) => device.sync_and_report_outcome(caller, &request_id, report, OPTIONAL_SYNC_TIMEOUT).await?,

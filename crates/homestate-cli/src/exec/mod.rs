@@ -12,8 +12,8 @@ use std::{
 
 use clap::Args;
 use futures::future::BoxFuture;
-use homestate::{Clock, SystemClock};
-use homestate_api::{DefaultHandler, HandlerLock, LocalBackend, StreamEffects};
+use homestate::{Clock, SystemClock, action::HandlerLock};
+use homestate_api::{DefaultHandler, LocalBackend, StreamEffects};
 use homestate_core::contract::{Effect, Outcome};
 use tokio::{
     process::Child,
@@ -22,7 +22,7 @@ use tokio::{
 
 pub use self::supervisor::{SUPERVISOR_COMMAND, SupervisorArgs, run_supervisor, wait_for_supervisors};
 use self::{
-    program::{find_only_program, is_executable, is_unknown_command},
+    program::find_missing_program,
     supervisor::{Supervisor, kill_handler, spawn_supervised},
 };
 use crate::input::parse_seconds;
@@ -31,8 +31,6 @@ use crate::input::parse_seconds;
 pub const HANDLER_VARIABLE: &str = "HOMESTATE_HANDLER";
 /// The only exit code with which a command states that nothing happened.
 const FAILED_EXIT_CODE: i32 = 10;
-/// The exit codes of `sh` for a command that it cannot execute or find.
-const NOT_STARTED_EXIT_CODES: [i32; 2] = [126, 127];
 const MAX_RUNNING_HANDLERS: u64 = 256;
 /// The input pipe, the output, the process handle, a connection to the daemon, and as many for the process itself.
 const DESCRIPTORS_PER_HANDLER: u64 = 8;
@@ -114,14 +112,13 @@ impl EffectCommand {
 
     /// The parameters are those of [`homestate_api::PendingEffect`].
     pub async fn run_effect(&self, effect: &Effect, is_local: bool, deadline_uptime_ms: Option<u64>) -> Outcome {
-        if deadline_uptime_ms.is_some_and(|deadline_ms| deadline_ms <= SystemClock.get_boot_time().uptime_ms) {
-            tracing::warn!("the effect of {:?} is not run, because its start deadline has passed", effect.request_id);
+        // Only a lookup before the start proves that nothing has run: a handler may exit with any code, and remove itself.
+        if let Some(program) = find_missing_program(&self.command).await {
+            tracing::error!("cannot start the effect handler: {program} or its interpreter is not an executable file");
             return Outcome::NotRun;
         }
-        let program = find_only_program(&self.command);
-        let program = program.as_deref();
-        if let Some(path) = program.filter(|program| program.contains('/') && !is_executable(Path::new(program))) {
-            tracing::error!("cannot start the effect handler: {path} or its interpreter is not an executable file");
+        if deadline_uptime_ms.is_some_and(|deadline_ms| deadline_ms <= SystemClock.get_boot_time().uptime_ms) {
+            tracing::warn!("the effect of {:?} is not run, because its start deadline has passed", effect.request_id);
             return Outcome::NotRun;
         }
         let (mut child, mut supervisor) = match self.spawn_handler(effect, is_local).await {
@@ -145,10 +142,6 @@ impl EffectCommand {
         match exit_code {
             Some(0) => Outcome::Succeeded,
             Some(FAILED_EXIT_CODE) => Outcome::Failed,
-            // A handler that did start may exit with this code too.
-            Some(code) if NOT_STARTED_EXIT_CODES.contains(&code) && is_unknown_command(&self.command).await => {
-                Outcome::NotRun
-            }
             _ => Outcome::Unknown,
         }
     }

@@ -29,7 +29,7 @@ fn find_only_command_word(command: &str) -> Option<&str> {
 }
 
 /// Returns the first word of `command`, if `sh` expands at most a leading `~/` in it and runs nothing else.
-pub fn find_only_program(command: &str) -> Option<String> {
+fn find_only_program(command: &str) -> Option<String> {
     let is_literal = |word: &String| !word.contains(['$', '*', '?', '[', '{', '<', '>', '=', '!']);
     let word = shlex::Shlex::new(find_only_command_word(command)?).next().filter(is_literal)?;
     match command.trim_ascii_start().strip_prefix('~') {
@@ -40,7 +40,7 @@ pub fn find_only_program(command: &str) -> Option<String> {
 }
 
 /// Reports whether `path` is an executable file, and so is the interpreter that its `#!` line names.
-pub fn is_executable(path: &Path) -> bool {
+fn is_executable(path: &Path) -> bool {
     let has_permission =
         |path: &Path| path.metadata().is_ok_and(|file| file.is_file() && file.permissions().mode() & 0o111 != 0);
     if !has_permission(path) {
@@ -54,11 +54,15 @@ pub fn is_executable(path: &Path) -> bool {
     interpreter.is_none_or(|interpreter| interpreter.is_empty() || has_permission(Path::new(interpreter)))
 }
 
-/// Reports whether the only program of `command`, as `sh` expands it, is missing or not executable.
-pub async fn is_unknown_command(command: &str) -> bool {
+/// Returns the only program of `command` if, as `sh` expands it, it is missing or not executable.
+pub async fn find_missing_program(command: &str) -> Option<String> {
+    // A literal path needs no process for its lookup.
+    if let Some(path) = find_only_program(command).filter(|program| program.contains('/')) {
+        return (!is_executable(Path::new(&path))).then_some(path);
+    }
     let is_program = |word: &&str| !word.contains(['<', '>', '=', '!']);
-    let Some(word) = find_only_command_word(command).filter(is_program) else { return false };
+    let word = find_only_command_word(command).filter(is_program)?;
     let test = r#"case $1 in "") ;; */*) [ -f "$1" ] && [ -x "$1" ];; *) command -v "$1" > /dev/null;; esac"#;
     let lookup = Command::new("/bin/sh").args(["-c", &format!("set -- {word}; {test} || echo missing")]).output().await;
-    lookup.is_ok_and(|output| output.stdout == b"missing\n")
+    lookup.is_ok_and(|output| output.stdout == b"missing\n").then(|| word.to_owned())
 }

@@ -20,7 +20,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use homestate_api::HandlerLock;
+use homestate::action::HandlerLock;
 use libc::pid_t;
 use tokio::{io::AsyncWriteExt, net::unix::pipe, process::Child};
 use tokio_util::task::TaskTracker;

@@ -104,6 +104,18 @@ fn only_exit_code_10_is_failed_and_only_a_handler_that_cannot_start_is_not_run()
 }
 
 #[test]
+fn a_handler_whose_program_is_removed_while_it_runs_is_unknown() {
+    let (fixture, laptop) = start_laptop();
+    let path = fixture.get_path("handler");
+    for (index, command) in ["./handler", "$PWD/handler"].into_iter().enumerate() {
+        fs::write(&path, "#!/bin/sh\nrm \"$0\"\nexit 127\n").unwrap();
+        fs::set_permissions(&path, fs::Permissions::from_mode(0o755)).unwrap();
+        let status = laptop.submit_action(&build_timer(&index.to_string()), &["--exec", command]).expect_json(0);
+        assert_eq!((&status["outcome"], path.exists()), (&json!("unknown"), false), "{command}");
+    }
+}
+
+#[test]
 fn a_stop_signal_waits_for_the_handler_and_stores_its_outcome() {
     let (fixture, laptop) = start_laptop();
     for uses_daemon in [false, true] {
@@ -165,6 +177,9 @@ fn a_killed_commands_handler_keeps_its_streams_and_cannot_be_refunded_while_it_r
     drop(process);
     let report_failure = || laptop.run(&["action", "report", "timer", "--outcome=failed"]);
     report_failure().expect_error("its handler is running");
+    for outcome in ["--outcome=failed", "--outcome=not_run"] {
+        laptop.run(&["action", "report", "timer", "--device=laptop", outcome]).expect_error("its handler is running");
+    }
     assert_eq!(get_outcome(&laptop, "timer"), "unknown");
 
     release_handler(&fixture);

@@ -10,6 +10,7 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
+from pathlib import Path
 from typing import Any
 
 import pytest
@@ -303,3 +304,18 @@ def test_close_ends_a_watch_and_releases_the_store(laptop: Device) -> None:
         Device("laptop").close()
         with pytest.raises(homestate.InvalidInputError, match="closed"):
             watcher.result()
+
+
+def test_a_failure_cannot_be_reported_while_a_commands_handler_runs(laptop: homestate.Device) -> None:
+    laptop.close()
+    Path("action.json").write_text('{"request_id": "pay", "kind": "pay", "executor": "device"}')
+    handler = "(until [ -e release ]; do sleep 0.02; done) & exit 1"
+    try:
+        subprocess.run(["homestate", "action", "submit", "action.json", "--dir=laptop", "--exec", handler], check=True)
+        with homestate.Device("laptop") as device:
+            for outcome in (homestate.Outcome.FAILED, homestate.Outcome.NOT_RUN):
+                with pytest.raises(homestate.ConflictError, match="its handler is running"):
+                    device.report_outcome("pay", outcome)
+            assert device.get_action_status("pay").outcome == homestate.Outcome.UNKNOWN
+    finally:
+        Path("release").touch()

@@ -42,6 +42,7 @@ mod erasure;
 mod groups;
 pub(crate) mod guard;
 mod handler;
+mod handler_lock;
 mod holder;
 mod kept_payloads;
 mod lost_cancellations;
@@ -85,6 +86,7 @@ pub(crate) use self::{
 pub use self::{
     guard::{FileGuard, GuardStatus, GuardWrite, MemoryGuard, RollbackGuard, UnavailableGuard},
     handler::{EffectCapacity, EffectHandler, StartedEffect},
+    handler_lock::HandlerLock,
     plan::Plan,
     session::PERMIT_LIFETIME_MS,
 };

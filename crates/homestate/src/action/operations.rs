@@ -12,7 +12,7 @@ use homestate_core::{
 use tokio::sync::{broadcast, watch};
 
 use super::{
-    EffectHandler,
+    EffectHandler, HandlerLock,
     coordinator::Step,
     entry::Entry,
     lost_cancellations::{read_lost_status, save_cancellation},
@@ -145,6 +145,9 @@ impl Store {
                 )));
             }
             let decided = (!is_lost).then(|| resolve_decided_action(step, entries, request_id)).transpose()?;
+            if report.outcome.is_void() && decided.as_ref().is_none_or(|(id, _)| id.device == step.principal.device) {
+                self.check_handler_ended(step, decided.as_ref().map_or(request_id, |(id, _)| &id.request_id))?;
+            }
             check_report_quota(step.transaction, report)?;
             let prepared = match prepared {
                 Some((mut prepared, predecessors)) => {
@@ -175,6 +178,17 @@ impl Store {
             step.output.statuses.push(status.clone());
             Ok(status)
         })
+    }
+
+    /// Fails while the handler of this device's action `stored_id` runs, even if the process that started it has ended.
+    /// A void outcome frees the idempotency key, so the effect could happen twice.
+    fn check_handler_ended(&self, step: &mut Step<'_, '_>, stored_id: &str) -> Result<()> {
+        match (self.get_directory(), Scopes::load(step.transaction)?.decode_name(stored_id)) {
+            (Some(directory), Some(request_id)) if HandlerLock::is_held(directory, &request_id) => {
+                Err(Error::HandlerRunning { request_id })
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Reports whether only a guard lists the gate's commit of this device's action, until the next sync.

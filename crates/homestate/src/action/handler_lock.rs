@@ -10,6 +10,7 @@ use sha2::{Digest, Sha256};
 
 /// A lock on an empty file in the store's directory. It lasts until the file is removed, or every process has closed
 /// the descriptor.
+#[doc(hidden)]
 pub struct HandlerLock {
     path: PathBuf,
     file: File,
@@ -22,6 +23,7 @@ fn build_path(store_directory: &Path, request_id: &str) -> PathBuf {
 }
 
 impl HandlerLock {
+    /// `request_id` is that of the [`super::Effect`].
     pub fn acquire(store_directory: &Path, request_id: &str) -> io::Result<Self> {
         let path = build_path(store_directory, request_id);
         let file = File::create(&path)?;
@@ -29,11 +31,12 @@ impl HandlerLock {
         Ok(Self { path, file })
     }
 
+    /// Returns the path of the locked file.
     pub fn get_path(&self) -> &Path {
         &self.path
     }
 
-    pub(crate) fn is_held(store_directory: &Path, request_id: &str) -> bool {
+    pub(super) fn is_held(store_directory: &Path, request_id: &str) -> bool {
         let file = File::open(build_path(store_directory, request_id));
         file.is_ok_and(|file| matches!(file.try_lock(), Err(TryLockError::WouldBlock)))
     }

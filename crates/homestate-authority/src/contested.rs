@@ -39,20 +39,17 @@ pub(super) fn has_unmarked_actions(overlay: &mut Overlay<'_>) -> Result<bool> {
 }
 
 impl Evaluator<'_> {
-    /// Marks the cloud service's actions that the round's writes contest.
+    /// Marks the actions of the cloud service and of signed-in members that the round's writes contest.
     pub fn mark_contested_actions(&mut self) -> Result<()> {
         let (overlay, watches) = (&mut self.overlay, &mut self.household.watches);
         let now_ms = overlay.now_ms;
-        if overlay.get_write_count() == 0 || !watches.refresh(overlay, now_ms)? {
-            return Ok(());
-        }
         let (user_keys, mut oldest_read) = (SelectorSet::for_user_keys(), u64::MAX);
         overlay.visit_headers(&user_keys, |header| {
-            if header.device != DeviceId::CLOUD {
+            if !header.is_purge() {
                 oldest_read = oldest_read.min(header.read_position);
             }
         });
-        if oldest_read == u64::MAX {
+        if oldest_read == u64::MAX || !watches.refresh(overlay, now_ms)? {
             return Ok(());
         }
         let contested = watches.take_contested(overlay, oldest_read, now_ms, |overlay, selectors, visit| {

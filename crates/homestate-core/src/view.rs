@@ -171,6 +171,12 @@ pub trait Transaction: ItemView {
     /// Attributes the following user writes to `device`. A store attributes all its writes to its own device.
     fn set_author(&mut self, _device: DeviceId) {}
 
+    /// Adds a delete of `key` that no write supersedes unseen, so that the next put is in conflict. Only the authority can, and
+    /// it flags the writes of others when they arrive.
+    fn add_delete_marker(&mut self, _key: &str) -> Result<()> {
+        Ok(())
+    }
+
     /// Removes those of `versions` that are live, each from its key. Only the authority can, and others leave them.
     fn retire_versions(&mut self, _versions: Vec<(String, Version)>) -> Result<()> {
         Ok(())

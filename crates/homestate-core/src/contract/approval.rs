@@ -8,13 +8,13 @@ use serde::{Deserialize, Serialize};
 use super::{
     ActionId, ActionWrite, ApprovalAnswer, ApprovalRule, Cause, ContentHash, Decision, Executor, PendingApproval,
     Reason, Response, Submission, Verdict,
-    gate::CheckResult,
+    gate::{CheckResult, build_shortfall_cause, build_unknown_budget_cause},
     get_kind_policy, get_policy, get_record_or_hold,
     hold::{self, Condition, Content, HoldIndex},
     resolve_action,
 };
 use crate::{
-    Error, Principal, Result, escrow,
+    DeviceId, Error, Principal, Result, escrow,
     item::PreparedWrite,
     limits::MAX_PAGE_VALUE_BYTES,
     membership,
@@ -80,6 +80,39 @@ pub fn build_missing_payload_cause() -> Cause {
     Cause::new(Reason::NeedsGate, "the action needs an approval, for which its device must send the payload")
 }
 
+/// Every replica stores a held action, so a signed-in member's keeps its payload only for a webhook or an approval, as a
+/// device's does. Call it for each submission that the gate has prepared itself.
+pub(super) fn omit_private_payload(submitter: &Principal, submission: &mut Submission, needs_approval: bool) {
+    if submitter.is_signed_in() {
+        // With this flag the gate takes the content for complete.
+        submission.extension.expects_approval |= needs_approval || submission.payload.is_none();
+        submission
+            .payload
+            .take_if(|_| submission.executor != Executor::Cloud && !submission.extension.expects_approval);
+    }
+}
+
+/// Returns the index of the first of `submissions` whose spend, added to the earlier ones, no release of a share could fund.
+pub(super) fn find_unpayable_spend<'a>(
+    context: &mut Context<'_>,
+    member: &str,
+    submissions: impl IntoIterator<Item = &'a Submission>,
+) -> Result<Option<(usize, Cause)>> {
+    let mut earlier_spends = Vec::new();
+    for (index, submission) in submissions.into_iter().enumerate() {
+        let Some(spend) = &submission.spend else { continue };
+        if let Some(detail) = escrow::find_member_violation(context.transaction, &spend.budget, member)? {
+            return Ok(Some((index, Cause::new(Reason::Policy, detail))));
+        }
+        match escrow::get_unspent_amount(context.transaction, spend, &earlier_spends, context.now_ms)? {
+            None => return Ok(Some((index, build_unknown_budget_cause(spend)))),
+            Some(unspent) if spend.amount > unspent => return Ok(Some((index, build_shortfall_cause(spend, unspent)))),
+            Some(_) => earlier_spends.push(spend),
+        }
+    }
+    Ok(None)
+}
+
 /// Holds an action that lacks only its approval and its debit. Nobody is asked for one that the budget cannot pay.
 pub(super) fn await_approval(context: &mut Context<'_>, rule: &ApprovalRule, content: &Content) -> Result<CheckResult> {
     let Content { principal, submission } = content;
@@ -92,19 +125,17 @@ pub(super) fn await_approval(context: &mut Context<'_>, rule: &ApprovalRule, con
             format!("kind {:?} needs an approval, and no approver that may read it has a device", submission.kind);
         return Ok(CheckResult::Refuse(Cause::new(Reason::Policy, detail)));
     }
-    if let Some(spend) = &submission.spend {
-        if let Some(detail) = escrow::find_member_violation(context.transaction, &spend.budget, &principal.member)? {
-            return Ok(CheckResult::Refuse(Cause::new(Reason::Policy, detail)));
-        }
-        match escrow::get_unspent_amount(context.transaction, &spend.budget, context.now_ms)? {
-            None => return Ok(CheckResult::for_unknown_budget(spend)),
-            Some(unspent) if spend.amount > unspent => return Ok(CheckResult::for_shortfall(spend, unspent)),
-            Some(_) => {}
-        }
+    if let Some((_, cause)) = find_unpayable_spend(context, &principal.member, [submission])? {
+        return Ok(CheckResult::Refuse(cause));
     }
-    let has_payload =
-        submission.extension.expects_approval || submission.executor == Executor::Cloud || !principal.has_store();
+    let has_payload = submission.extension.expects_approval
+        || submission.payload.is_some()
+        || submission.executor == Executor::Cloud
+        || principal.device == DeviceId::CLOUD;
     let cause = match rule.above {
+        _ if !has_payload && principal.is_signed_in() => {
+            Cause::new(Reason::NeedsGate, "the action now needs an approval, for which its member must submit it again")
+        }
         _ if !has_payload => build_missing_payload_cause(),
         Some(above) if !rule.applies_to(submission.spend.as_ref()) => {
             Cause::new(Reason::NeedsApproval, format!("a group whose spends total above {above} needs an approval"))

@@ -1,13 +1,17 @@
 //! The checks that a device and the gate both make, each against its own state.
 
 use super::{
-    Cause, Commit, Consistency, KindPolicy, Policy, Reason, Relations, Submission, build_removal_cause,
-    relations::{Readiness, RelatedWrites, check_dependencies},
+    ActionId, Cause, Commit, Consistency, Executor, KindPolicy, Policy, Reason, Relations, Spend, Submission,
+    build_removal_cause,
+    relations::{Readiness, RelatedWrites, check_dependencies, find_failed_relation},
+    success_writes::list_success_writes,
 };
 use crate::{
-    DeviceId, Principal, Result,
+    DeviceId, Principal, Result, Role,
     delegation::Delegation,
-    escrow, membership,
+    escrow,
+    item::PreparedWrite,
+    membership,
     model::policy::find_policy,
     request::Context,
     token::{Coverage, MAX_CHANGED_KEYS, Read, ReadSet, Selector},
@@ -24,28 +28,60 @@ pub(super) struct PolicyEvaluation {
     pub violation: Option<Cause>,
 }
 
+/// What the policy judges of an action, at its decision and before each start of its effect.
+struct ActionTerms<'a> {
+    kind: &'a str,
+    consistency: Option<Consistency>,
+    executor: Executor,
+    spend: Option<&'a Spend>,
+    reads: &'a ReadSet,
+    /// Those that are not applied yet.
+    writes: [&'a [PreparedWrite]; 2],
+}
+
 impl PolicyEvaluation {
     pub fn evaluate(view: &mut dyn ItemView, principal: &Principal, submission: &Submission) -> Result<Self> {
+        let terms = ActionTerms {
+            kind: &submission.kind,
+            consistency: submission.consistency,
+            executor: submission.executor,
+            spend: submission.spend.as_ref(),
+            reads: &submission.reads,
+            writes: [&submission.writes, &submission.extension.writes_on_success],
+        };
+        let scope_violation = crate::scope::find_action_violation(view, principal, submission)?;
+        Self::evaluate_terms(view, principal, &terms, scope_violation)
+    }
+
+    fn evaluate_terms(
+        view: &mut dyn ItemView,
+        principal: &Principal,
+        terms: &ActionTerms<'_>,
+        scope_violation: Option<String>,
+    ) -> Result<Self> {
         let mut household_policy = find_policy(view)?;
         // This needs the grants and required reads of every kind, so it precedes the removal of the action's own.
-        let delegation_violation = find_delegation_violation(view, household_policy.as_ref(), principal, submission)?;
-        let policy = match take_kind_policy(&mut household_policy, &submission.kind) {
+        let (mut writes, mut write_violation) = (terms.writes.into_iter().flatten().peekable(), None);
+        let (delegation, default_policy) =
+            (writes.peek().and_then(|_| Delegation::from_reads(terms.reads.iter())), Policy::default());
+        while let Some(write) = writes.next().filter(|_| write_violation.is_none()) {
+            let policy = household_policy.as_ref().unwrap_or(&default_policy);
+            write_violation = find_write_violation(view, policy, principal, delegation.as_ref(), write)?;
+        }
+        let policy = match take_kind_policy(&mut household_policy, terms.kind) {
             Ok(policy) => policy,
             Err(cause) => return Ok(Self { policy: KindPolicy::default(), violation: Some(cause) }),
         };
-        let household_policy = household_policy.unwrap_or_default();
-        let is_budget_allowed = match (&submission.spend, &policy.budget) {
+        let is_budget_allowed = match (terms.spend, &policy.budget) {
             (Some(spend), Some(budget)) => escrow::counts_against(view, &spend.budget, budget)?,
             _ => true,
         };
-        let violation = find_policy_violation(&policy, principal, submission, is_budget_allowed)
-            .or_else(|| household_policy.find_forbidden_write(principal, &submission.writes))
-            .or_else(|| household_policy.find_forbidden_write(principal, &submission.extension.writes_on_success))
-            .or(delegation_violation)
-            .or(crate::scope::find_action_violation(view, principal, submission)?)
+        let violation = find_policy_violation(&policy, principal, terms, is_budget_allowed)
+            .or(write_violation)
+            .or(scope_violation)
             .map(|detail| Cause::new(Reason::Policy, detail))
-            .or_else(|| find_missing_reads(&policy, &submission.reads))
-            .or_else(|| find_missing_spend(&policy, submission));
+            .or_else(|| find_missing_reads(&policy, terms.reads))
+            .or_else(|| find_missing_spend(&policy, terms));
         Ok(Self { policy, violation })
     }
 
@@ -98,21 +134,21 @@ pub(super) fn find_forbidden_spend(
 fn find_policy_violation(
     policy: &KindPolicy,
     principal: &Principal,
-    submission: &Submission,
+    terms: &ActionTerms<'_>,
     is_budget_allowed: bool,
 ) -> Option<String> {
-    let kind = &submission.kind;
-    let class = submission.consistency.unwrap_or(policy.consistency);
+    let kind = terms.kind;
+    let class = terms.consistency.unwrap_or(policy.consistency);
     if class < policy.consistency {
         return Some(format!("kind {kind:?} is at least {}, and the action asks for {class}", policy.consistency));
     }
     if policy.roles.as_ref().is_some_and(|roles| !roles.contains(&principal.role)) {
         return Some(format!("kind {kind:?} is not allowed for the role {}", principal.role));
     }
-    if let Some(executor) = policy.executor.filter(|&executor| executor != submission.executor) {
-        return Some(format!("kind {kind:?} has the executor {executor}, and the action has {}", submission.executor));
+    if let Some(executor) = policy.executor.filter(|&executor| executor != terms.executor) {
+        return Some(format!("kind {kind:?} has the executor {executor}, and the action has {}", terms.executor));
     }
-    let spend = submission.spend.as_ref()?;
+    let spend = terms.spend?;
     let is_local = class == Consistency::Local || (policy.consistency == Consistency::Local && policy.budget.is_none());
     if is_local && spend.amount > 0 {
         return Some("a local action cannot spend".to_owned());
@@ -124,33 +160,39 @@ fn find_policy_violation(
     Some(format!("amount {} exceeds the max_amount {max_amount} of kind {kind:?}", spend.amount))
 }
 
-fn find_delegation_violation(
+/// Describes why an action of `principal`, which has declared the rights of `delegation`, may not make `write`.
+pub(super) fn find_write_violation(
     view: &mut dyn ItemView,
-    policy: Option<&Policy>,
+    policy: &Policy,
     principal: &Principal,
-    submission: &Submission,
+    delegation: Option<&Delegation>,
+    write: &PreparedWrite,
 ) -> Result<Option<String>> {
-    let delegation = submission.iter_writes().next().and_then(|_| Delegation::from_reads(submission.reads.iter()));
-    let Some(delegation) = delegation else { return Ok(None) };
-    let default_policy = Policy::default();
-    let policy = policy.unwrap_or(&default_policy);
-    for write in submission.iter_writes() {
-        let rights = delegation.apply_to_write(view, &write.key, write.value.as_deref())?;
-        if let Some(violation) = rights.find_violation(policy, principal, &write.key, write.value.is_none()) {
-            return Ok(Some(violation));
-        }
+    let is_delete = write.value.is_none();
+    Ok(match (policy.find_write_violation(principal, &write.key, is_delete), delegation) {
+        (None, Some(delegation)) => delegation
+            .apply_to_write(view, &write.key, write.value.as_deref())?
+            .find_violation(policy, principal, &write.key, is_delete),
+        (violation, _) => violation,
+    })
+}
+
+/// Returns the submitter `device` with the role that it has now, or `None` if it was removed or is not listed.
+pub(super) fn find_current_principal(view: &mut dyn ItemView, device: DeviceId) -> Result<Option<Principal>> {
+    if device == DeviceId::CLOUD {
+        return Ok(Some(Principal::for_cloud(Role::Member)));
     }
-    Ok(None)
+    Ok(membership::get_device(view, device)?.filter(|record| !record.is_removed()).map(|record| record.get_principal()))
 }
 
 /// Without this check, a caller would avoid `budget`, `max_amount` and `approval` by omitting `spend`.
-fn find_missing_spend(policy: &KindPolicy, submission: &Submission) -> Option<Cause> {
+fn find_missing_spend(policy: &KindPolicy, terms: &ActionTerms<'_>) -> Option<Cause> {
     let has_threshold = || policy.approval.as_ref().is_some_and(|rule| rule.above.is_some());
-    if submission.spend.is_some() || (policy.budget.is_none() && policy.max_amount.is_none() && !has_threshold()) {
+    if terms.spend.is_some() || (policy.budget.is_none() && policy.max_amount.is_none() && !has_threshold()) {
         return None;
     }
     let source = policy.budget.as_ref().map(|budget| format!(" from budget {budget:?}")).unwrap_or_default();
-    let detail = format!("kind {:?} must declare its spend{source}, with amount 0 if it is free", submission.kind);
+    let detail = format!("kind {:?} must declare its spend{source}, with amount 0 if it is free", terms.kind);
     Some(Cause::new(Reason::MissingSpend, detail))
 }
 
@@ -172,10 +214,11 @@ pub(super) fn find_flagged_reads(submission: &Submission) -> Option<Cause> {
     (!keys.is_empty()).then(|| Cause::for_keys(Reason::Conflict, keys))
 }
 
-/// Returns why an attempt of a committed action's effect must not start now.
+/// Returns why an attempt of a committed action's effect must not start now. The commit has settled its class, its debit,
+/// its approval and its `fresh_from`. Every other term is that of the current policy, for the submitter's current role.
 pub(super) fn recheck_commit(
     context: &mut Context<'_>,
-    submitter: DeviceId,
+    id: &ActionId,
     kind: &str,
     commit: &Commit,
     (reads, relations): (&ReadSet, &Relations),
@@ -184,17 +227,30 @@ pub(super) fn recheck_commit(
     if let Some(cause) = commit.stop_cause.clone().or((context.now_ms > expires_at_ms).then(build_expiry_cause)) {
         return Ok(Some(cause));
     }
-    if membership::get_device(context.transaction, submitter)?.is_some_and(|device| device.is_removed()) {
-        return Ok(Some(build_removal_cause()));
-    }
-    match take_kind_policy(&mut find_policy(context.transaction)?, kind) {
-        Ok(policy) => {
-            let mut related = RelatedWrites::load(context.transaction, submitter, relations)?;
-            related.own.extend(commit.get_write_versions());
-            check_reads_and_grant(context.transaction, &policy, reads, &related)
+    let view = &mut *context.transaction;
+    let principal = match find_current_principal(view, id.device)? {
+        Some(principal) => principal,
+        // A restore has lost its enrollment.
+        None if context.principal.device == id.device && membership::get_device(view, id.device)?.is_none() => {
+            context.principal.clone()
         }
-        Err(cause) => Ok(Some(cause)),
+        None => return Ok(Some(build_removal_cause())),
+    };
+    let terms = ActionTerms {
+        kind,
+        consistency: Some(Consistency::Gated),
+        executor: commit.executor,
+        spend: commit.charge.as_ref().map(|charge| &charge.spend),
+        reads,
+        writes: [&[], &list_success_writes(view, id)?],
+    };
+    let PolicyEvaluation { policy, violation } = PolicyEvaluation::evaluate_terms(view, &principal, &terms, None)?;
+    if let Some(cause) = violation.or(find_failed_relation(view, id, relations)?) {
+        return Ok(Some(cause));
     }
+    let mut related = RelatedWrites::load(view, id.device, relations)?;
+    related.own.extend(commit.get_write_versions());
+    check_reads_and_grant(view, &policy, reads, &related)
 }
 
 pub(super) fn build_expiry_cause() -> Cause {

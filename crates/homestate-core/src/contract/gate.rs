@@ -7,7 +7,7 @@ use super::{
     ActionId, ActionRecord, Attempt, Cause, Charge, Commit, Consistency, ContestState, Decision, Executor, GateReply,
     Outcome, Permit, Predecessors, Reason, Relations, Spend, Submission, Transition,
     approval::{StoredVerdict, await_approval},
-    checks::{PolicyEvaluation, build_expiry_cause, find_changed_state, find_flagged_reads},
+    checks::{PolicyEvaluation, build_expiry_cause, find_changed_state, find_current_principal, find_flagged_reads},
     erasure::{clear_refusal, find_logged_erasure_cause},
     get_lost_commit,
     group::evaluate_group,
@@ -136,7 +136,13 @@ pub(super) struct Evaluation<'a> {
 }
 
 /// Decides or holds an action. `context` attributes user writes to its submitter.
-pub(super) fn evaluate_action(context: &mut Context<'_>, input: GateInput) -> Result<GateOutput> {
+pub(super) fn evaluate_action(context: &mut Context<'_>, mut input: GateInput) -> Result<GateOutput> {
+    // The role of a device is that of its enrollment. That of a signed-in member may change while its action waits.
+    if input.content.principal.is_signed_in()
+        && let Some(current) = find_current_principal(context.transaction, input.id.device)?
+    {
+        input.content.principal = current;
+    }
     let (mut evaluation, id) = (Evaluation::begin(context, &input)?, &input.id);
     let (expires_at_ms, is_stored) = (evaluation.expires_at_ms, evaluation.is_stored);
     if !evaluation.record.is_held() {
@@ -203,10 +209,10 @@ impl<'a> Evaluation<'a> {
         let GateInput { id, content: Content { principal, submission }, attempt, .. } = input;
         let stored = get_record_or_hold(context.transaction, id)?;
         let terms = PolicyEvaluation::evaluate(context.transaction, principal, submission)?;
-        let submitted_at_ms = context.now_ms.saturating_sub(attempt.age_ms.max(0));
-        let submitted_at_ms = attempt.not_before_ms.map_or(submitted_at_ms, |bound| submitted_at_ms.max(bound));
+        let submitted_at_ms = attempt.compute_submission_time_ms(context.now_ms);
         let start_ms = submission.extension.not_before.map_or(submitted_at_ms, |time| submitted_at_ms.max(time.0));
         let expires_at_ms = input.expires_at_ms.unwrap_or(start_ms.saturating_add(terms.get_expiry_ms(submission)));
+        let expires_at_ms = if attempt.is_expired { expires_at_ms.min(context.now_ms - 1) } else { expires_at_ms };
         let is_stored = stored.is_some();
         let record = stored.unwrap_or_else(|| {
             ActionRecord::for_arrival(
@@ -221,9 +227,7 @@ impl<'a> Evaluation<'a> {
         let expires_at_ms =
             if let Decision::Held(hold) = &record.decision { hold.expires_at_ms } else { expires_at_ms };
         let stored_header = record.details.trail.as_ref().and_then(Trail::decode_header);
-        // A device sends the greatest age to have an action refused.
-        let estimate_ms = if attempt.age_ms == i64::MAX { context.now_ms } else { submitted_at_ms };
-        let submitted_at_ms = stored_header.map_or(estimate_ms, |header| header.submitted_at_ms);
+        let submitted_at_ms = stored_header.map_or(submitted_at_ms, |header| header.submitted_at_ms);
         Ok(Self {
             input,
             record,
@@ -413,20 +417,20 @@ impl CheckResult {
                 let deadline_ms = context.now_ms.saturating_add_unsigned(timeout_ms);
                 Self::Hold(Cause::new(Reason::EscrowRecall, detail), Condition::Recall { deadline_ms })
             }
-            Debit::Insufficient { available } => Self::for_shortfall(spend, available),
+            Debit::Insufficient { available } => Self::Refuse(build_shortfall_cause(spend, available)),
             Debit::Forbidden(detail) => Self::Refuse(Cause::new(Reason::Policy, detail)),
-            Debit::UnknownBudget => Self::for_unknown_budget(spend),
+            Debit::UnknownBudget => Self::Refuse(build_unknown_budget_cause(spend)),
         }
     }
+}
 
-    pub fn for_shortfall(spend: &Spend, available: u64) -> Self {
-        let detail = format!("budget {:?} has {available} available; the amount is {}", spend.budget, spend.amount);
-        Self::Refuse(Cause::new(Reason::OverBudget, detail))
-    }
+pub(super) fn build_shortfall_cause(spend: &Spend, available: u64) -> Cause {
+    let detail = format!("budget {:?} has {available} available; the amount is {}", spend.budget, spend.amount);
+    Cause::new(Reason::OverBudget, detail)
+}
 
-    pub fn for_unknown_budget(spend: &Spend) -> Self {
-        Self::Refuse(Cause::new(Reason::Policy, format!("no budget is named {:?}", spend.budget)))
-    }
+pub(super) fn build_unknown_budget_cause(spend: &Spend) -> Cause {
+    Cause::new(Reason::Policy, format!("no budget is named {:?}", spend.budget))
 }
 
 /// Stores the held `record` with `cause`, and its index entry, if the index has room.

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::{
     ActionGroup, ActionId, ActionRecord, Attempt, Cause, Charge, Executor, GateReply, GroupMembership, GroupStatus,
     Permit, Reason, Response, Spend, Submission, Transition,
+    approval::{find_unpayable_spend, omit_private_payload},
     gate::{CheckResult, Evaluation, GateInput},
     get_policy, get_record, get_record_or_hold,
     hold::{self, Condition, Content, HoldIndex, IndexEntry},
@@ -60,6 +61,10 @@ pub(super) fn submit_group(context: &mut Context<'_>, group: ActionGroup) -> Res
     validate_group_size(undecided.iter())?;
     for submission in &undecided {
         submission.extension.relations.check_dependency_ids(context.transaction, device, |_| false)?;
+    }
+    let needs = get_policy(context.transaction)?.list_approval_needs(&Vec::from_iter(&undecided));
+    for (submission, needs_approval) in undecided.iter_mut().zip(needs) {
+        omit_private_payload(context.principal, submission, needs_approval);
     }
     if let Some(submission) = undecided.pop() {
         submission.get_group().into_iter().try_for_each(|group| group.record_id(context.transaction, device))?;
@@ -117,7 +122,7 @@ pub(super) fn evaluate_group(context: &mut Context<'_>, input: GateInput) -> Res
 
 /// Takes each action from the request, or else from its hold. Only a restore with damage leaves some of them committed.
 fn collect_members(context: &mut Context<'_>, input: GateInput, group: &GroupMembership) -> Result<Members> {
-    let GateInput { id, content: Content { principal, submission }, followers, attempt, .. } = input;
+    let GateInput { id: own_id, content: Content { principal, submission }, followers, attempt, .. } = input;
     let (mut members, mut supplied) = (Members::default(), BTreeMap::new());
     for submission in followers.into_iter().chain([submission]) {
         GateInput::validate(&principal, &submission)?;
@@ -130,7 +135,7 @@ fn collect_members(context: &mut Context<'_>, input: GateInput, group: &GroupMem
         supplied.insert(submission.request_id.clone(), submission);
     }
     for request_id in &group.request_ids {
-        let id = ActionId::new(request_id, id.device);
+        let id = ActionId::new(request_id, own_id.device);
         if let Some(record) = get_record(context.transaction, &id)? {
             members.refused_id = members.refused_id.or(record.get_commit().is_none().then_some(id.request_id));
             continue;
@@ -142,7 +147,7 @@ fn collect_members(context: &mut Context<'_>, input: GateInput, group: &GroupMem
         match submission.filter(|submission| submission.get_group() == Some(group)) {
             Some(submission) => {
                 let content = Content { principal: principal.clone(), submission };
-                let attempt = Attempt { process: None, ..attempt };
+                let attempt = Attempt { process: None, is_expired: attempt.is_expired && id == own_id, ..attempt };
                 members.inputs.push(GateInput { attempt, ..GateInput::for_held_action(id, content) });
             }
             None => members.is_content_missing = true,
@@ -191,6 +196,12 @@ fn check_group(
         // The whole group counts against the limit of its approvals.
         let mut conditions = holds.iter().flatten().map(|(_, condition)| *condition);
         let condition = conditions.find(|condition| matches!(condition, Condition::Approval { .. }));
+        if condition.is_some()
+            && let Some((index, cause)) =
+                find_unpayable_spend(context, &members.inputs[0].content.principal.member, submissions)?
+        {
+            return Ok(GroupResult::Refuse(Some(index), cause));
+        }
         let passive_hold = (cause, condition.unwrap_or(Condition::Group));
         return Ok(GroupResult::Hold(
             holds.into_iter().map(|hold| hold.unwrap_or_else(|| passive_hold.clone())).collect(),

@@ -124,7 +124,8 @@ pub fn begin_request(context: &mut Context<'_>, request: Request) -> Result<Answ
         }
         Request::SubmitAction(action) => {
             let (view, device) = (&mut *context.transaction, context.principal.device);
-            let submission = action.prepare(view, device)?;
+            let mut submission = action.prepare(view, device)?;
+            approval::omit_private_payload(context.principal, &mut submission, false);
             crate::scope::Scopes::check_submitted_id(
                 view,
                 &ActionId::new(&action.request_id, device),
@@ -314,6 +315,7 @@ pub fn handle_event(context: &mut Context<'_>, event: Event) -> Result<()> {
         Event::LateReport => restore::merge_reports(context, false),
         Event::DeviceRemoved(device) => {
             resume::resume_actions_of(context, device)?;
+            hold::mark_approvals_due(context)?;
             restore::handle_removal(context, device)
         }
         Event::Timer => {

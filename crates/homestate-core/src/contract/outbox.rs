@@ -146,8 +146,7 @@ pub(super) fn advance_effect(
         return abandon_effect(context, id);
     }
     let relations = Relations::load(context.transaction, id)?;
-    let cause =
-        recheck_commit(context, id.device, &entry.kind, commit, (&stored.reads, &relations), stored.expires_at_ms)?;
+    let cause = recheck_commit(context, id, &entry.kind, commit, (&stored.reads, &relations), stored.expires_at_ms)?;
     // A repeated start may be a delayed copy of one that was sent since, so any start record means `unknown`.
     if let Some(cause) = cause {
         return skip_effect(context, id, cause);

@@ -87,23 +87,23 @@ pub(super) fn request_permit(
     let expiries = PermitExpiries::load(context.transaction)?;
     let fixed_expiry_ms = entry.map(|entry| entry.expires_at_ms).or(expiries.0.get(id).copied());
     let (computed_expiry_ms, expires_at_ms) = (expires_at_ms, fixed_expiry_ms.unwrap_or(i64::MAX).min(expires_at_ms));
-    let permit =
-        match recheck_commit(context, id.device, &record.kind, commit, (reads, &extension.relations), expires_at_ms)? {
-            None if is_unclaimed => {
-                record = apply_transition(context.transaction, id, record, Transition::IssuePermit(process))?;
-                hold::set_index_entry(context, id, None)?;
-                if computed_expiry_ms > expires_at_ms.saturating_add(EXPIRY_TOLERANCE_MS) {
-                    expiries.store_expiry(context.transaction, id, expires_at_ms)?;
-                }
-                Permit::Granted
+    let permit = match recheck_commit(context, id, &record.kind, commit, (reads, &extension.relations), expires_at_ms)?
+    {
+        None if is_unclaimed => {
+            record = apply_transition(context.transaction, id, record, Transition::IssuePermit(process))?;
+            hold::set_index_entry(context, id, None)?;
+            if computed_expiry_ms > expires_at_ms.saturating_add(EXPIRY_TOLERANCE_MS) {
+                expiries.store_expiry(context.transaction, id, expires_at_ms)?;
             }
-            None => Permit::Granted,
-            Some(cause) if is_unclaimed => {
-                record = skip_unclaimed_effect(context, id, record, cause)?;
-                Permit::None
-            }
-            Some(cause) => Permit::Denied(cause.into()),
-        };
+            Permit::Granted
+        }
+        None => Permit::Granted,
+        Some(cause) if is_unclaimed => {
+            record = skip_unclaimed_effect(context, id, record, cause)?;
+            Permit::None
+        }
+        Some(cause) => Permit::Denied(cause.into()),
+    };
     Ok(GateReply::Decided { record, permit })
 }
 

@@ -9,10 +9,10 @@ use rustc_hash::FxHashSet;
 use super::{
     ActionId, ActionRecord, Cause, Commit, Executor, GroupMembership, Outcome, Reason, Relations, WriteId, get_record,
     get_record_or_hold,
-    hold::{self, Condition, IndexEntry},
+    hold::{self, Condition, HoldIndex, IndexEntry},
     outbox,
     permit::{is_unstarted, skip_unclaimed_effect},
-    success_writes::{has_success_writes, settle_success_writes},
+    success_writes::{has_success_writes, has_unapplied_success_writes, settle_success_writes},
     suspension::find_suspension,
 };
 use crate::{
@@ -32,7 +32,7 @@ impl system::SystemValue for Relations {}
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Readiness {
     Ready,
-    /// One is undecided, or its effect is pending or `unknown`.
+    /// One is undecided, its effect is pending or `unknown`, or its `writes_on_success` are not applied yet.
     Waiting,
     Failed(Cause),
 }
@@ -92,7 +92,7 @@ pub(super) fn check_dependencies(
             Some(Some(Commit { outcome: Some(outcome), .. })) if outcome.is_void() => {
                 format!("has the outcome {outcome}")
             }
-            Some(Some(commit)) if has_completed(commit) => continue,
+            Some(Some(commit)) if has_completed(view, &id, commit)? => continue,
             _ => {
                 readiness = Readiness::Waiting;
                 continue;
@@ -107,16 +107,21 @@ fn has_known_outcome(record: &ActionRecord) -> bool {
     record.get_commit().and_then(|commit| commit.outcome).is_some_and(|outcome| outcome != Outcome::Unknown)
 }
 
-fn has_completed(commit: &Commit) -> bool {
-    commit.executor == Executor::None || commit.outcome == Some(Outcome::Succeeded)
+/// Reports whether the actions that follow `id` may proceed: it has no effect or has succeeded, and `view` shows its
+/// `writes_on_success`.
+fn has_completed(view: &mut dyn ItemView, id: &ActionId, commit: &Commit) -> Result<bool> {
+    Ok(match commit.outcome {
+        Some(Outcome::Succeeded) => !has_unapplied_success_writes(view, id)?,
+        _ => commit.executor == Executor::None && !commit.is_void(),
+    })
 }
 
 /// Checks the effects that precede that of `id` in `group`.
 pub fn check_earlier_effects(view: &mut dyn ItemView, id: &ActionId, group: &GroupMembership) -> Result<Readiness> {
     for request_id in group.request_ids.iter().take_while(|request_id| **request_id != id.request_id) {
-        let record = get_record(view, &ActionId::new(request_id, id.device))?;
-        match record.as_ref().map(ActionRecord::get_commit) {
-            Some(Some(commit)) if has_completed(commit) => {}
+        let earlier_id = ActionId::new(request_id, id.device);
+        match get_record(view, &earlier_id)?.as_ref().map(ActionRecord::get_commit) {
+            Some(Some(commit)) if has_completed(view, &earlier_id, commit)? => {}
             Some(commit) if commit.is_none_or(Commit::is_void) => {
                 return Ok(Readiness::Failed(build_stop_cause(request_id)));
             }
@@ -124,6 +129,20 @@ pub fn check_earlier_effects(view: &mut dyn ItemView, id: &ActionId, group: &Gro
         }
     }
     Ok(Readiness::Ready)
+}
+
+/// Returns why the effect of `id` must not start although it had its turn: an action without an executor that it follows may
+/// be reported as `failed` at any time.
+pub(super) fn find_failed_relation(
+    view: &mut dyn ItemView,
+    id: &ActionId,
+    relations: &Relations,
+) -> Result<Option<Cause>> {
+    let earlier_effects = relations.group.as_ref().map(|group| check_earlier_effects(view, id, group)).transpose()?;
+    Ok(match (check_dependencies(view, id.device, &relations.depends_on)?, earlier_effects) {
+        (Readiness::Failed(cause), _) | (_, Some(Readiness::Failed(cause))) => Some(cause),
+        _ => None,
+    })
 }
 
 fn build_stop_cause(request_id: &str) -> Cause {
@@ -195,7 +214,10 @@ pub(super) fn resume_outcome(
     if !has_known_outcome(record) {
         return Ok(());
     }
-    let relations = Relations::load(context.transaction, id)?;
+    let mut relations = Relations::load(context.transaction, id)?;
+    if record.get_commit().is_some_and(|commit| commit.executor == Executor::None && commit.is_void()) {
+        relations.group = find_waiting_group(context.transaction, id)?;
+    }
     if relations.is_empty() && !has_success_writes(context.transaction, id)? {
         return Ok(());
     }
@@ -214,6 +236,16 @@ pub(super) fn resume_outcome(
     relations.group.map_or(Ok(()), |group| advance_group(context, id.device, &group))
 }
 
+/// Returns the group of `id` if one of its effects waits for its start. An action without an executor has no stored relations.
+fn find_waiting_group(view: &mut dyn ItemView, id: &ActionId) -> Result<Option<GroupMembership>> {
+    for waiting_id in HoldIndex::load(view)?.iter_ids().filter(|waiting_id| waiting_id.device == id.device) {
+        if let Some(group) = Relations::load(view, waiting_id)?.group.filter(|group| group.contains(&id.request_id)) {
+            return Ok(Some(group));
+        }
+    }
+    Ok(None)
+}
+
 /// Lists the next webhook of `group` in the outbox, or ends the effects that follow a void one as `not_run`. A device
 /// claims its next effect itself.
 pub(super) fn advance_group(context: &mut Context<'_>, submitter: DeviceId, group: &GroupMembership) -> Result<()> {
@@ -221,8 +253,10 @@ pub(super) fn advance_group(context: &mut Context<'_>, submitter: DeviceId, grou
     for request_id in &group.request_ids {
         let id = ActionId::new(request_id, submitter);
         let Some(record) = get_record(context.transaction, &id)? else { return Ok(()) };
-        let Some(commit) = record.get_commit().filter(|commit| !has_completed(commit)) else { continue };
-        if commit.is_void() {
+        let Some(commit) = record.get_commit() else { continue };
+        if has_completed(context.transaction, &id, commit)? {
+            continue;
+        } else if commit.is_void() {
             stop_cause.get_or_insert_with(|| build_stop_cause(request_id));
         } else if let Some(cause) = &stop_cause {
             if is_unstarted(context.transaction, &id, commit)? {

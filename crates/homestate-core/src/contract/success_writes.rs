@@ -7,10 +7,12 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     ActionId, ActionRecord, Commit, Executor, MAX_OVERWRITES, Outcome, Overwrites, Relations, Submission, WriteId,
+    checks::{find_current_principal, find_write_violation},
+    get_policy,
     relations::RelatedWrites,
 };
 use crate::{
-    Cursor, Result,
+    Cursor, DeviceId, Result,
     delegation::Delegation,
     item::PreparedWrite,
     model::record::apply_submitted_writes,
@@ -78,9 +80,12 @@ impl SuccessWrites {
             let mut related = RelatedWrites::load(transaction, id.device, &self.relations)?;
             related.own.extend(own_versions);
             related.extend_bases(transaction, &mut self.writes)?;
-            if let Some(allowed_prefixes) = self.allowed_prefixes.filter(|_| transaction.is_device()) {
+            let delegation = self.allowed_prefixes.map(Delegation::new);
+            if !transaction.is_device() {
+                flag_forbidden_writes(transaction, id.device, delegation.as_ref(), &mut self.writes)?;
+            } else if let Some(delegation) = delegation {
                 let writes = self.writes.iter().map(|write| (write.key.as_str(), write.value.as_deref()));
-                Delegation::new(allowed_prefixes).declare_for_writes(transaction, writes)?;
+                delegation.declare_for_writes(transaction, writes)?;
             }
             let versions = apply_submitted_writes(transaction, self.cursor, self.writes)?;
             overwrites
@@ -89,6 +94,30 @@ impl SuccessWrites {
         };
         WriteId::for_success(&id.request_id).save_once(transaction, id.device, save).map(drop)
     }
+}
+
+/// Makes each of `writes` that `submitter` may not make now a conflict beside what it would replace, as an upload of it would
+/// be. The gate has never checked those of a local commit, and the rules may have changed since any other.
+fn flag_forbidden_writes(
+    transaction: &mut dyn Transaction,
+    submitter: DeviceId,
+    delegation: Option<&Delegation>,
+    writes: &mut [PreparedWrite],
+) -> Result<()> {
+    let (policy, principal) = (get_policy(transaction)?, find_current_principal(transaction, submitter)?);
+    let mut marked_keys = Vec::new();
+    for write in writes {
+        if let Some(principal) = &principal
+            && find_write_violation(transaction, &policy, principal, delegation, write)?.is_none()
+        {
+            continue;
+        }
+        let item = transaction.get_versions(&write.key)?;
+        let replaced = std::mem::take(&mut write.basis.supersedes);
+        let replaces_value = item.versions.iter().any(|live| live.value.is_some() && replaced.contains(&live.version));
+        marked_keys.extend((write.value.is_some() && !replaces_value).then_some(&write.key));
+    }
+    marked_keys.into_iter().try_for_each(|key| transaction.add_delete_marker(key))
 }
 
 /// Call it with the commit of `submission`.
@@ -104,6 +133,15 @@ pub(super) fn store_success_writes(
 pub(super) fn has_success_writes(view: &mut dyn ItemView, id: &ActionId) -> Result<bool> {
     Ok(view.may_have_items(SUCCESS_WRITES_PREFIX)?
         && !view.get_versions(&id.build_key(SUCCESS_WRITES_PREFIX))?.is_absent())
+}
+
+/// Reports whether `view` has stored writes of `id` without their receipt.
+pub(super) fn has_unapplied_success_writes(view: &mut dyn ItemView, id: &ActionId) -> Result<bool> {
+    Ok(has_success_writes(view, id)? && WriteId::for_success(&id.request_id).find_versions(view, id.device)?.is_none())
+}
+
+pub(super) fn list_success_writes(view: &mut dyn ItemView, id: &ActionId) -> Result<Vec<PreparedWrite>> {
+    Ok(SuccessWrites::load(view, id)?.map_or(Vec::new(), |stored| stored.writes))
 }
 
 /// Call it on the submitter, in the transaction that has recorded the outcome in `record`. Without `submission` the writes
@@ -122,8 +160,11 @@ pub fn apply_success_writes(
     writes.map_or(Ok(()), |writes| writes.apply(transaction, id, record))
 }
 
-/// Applies or discards the writes of an action whose outcome is known.
+/// Applies or discards the writes of an action whose outcome is final.
 pub(super) fn settle_success_writes(context: &mut Context<'_>, id: &ActionId, record: &ActionRecord) -> Result<()> {
+    if record.get_commit().is_some_and(Commit::may_yet_succeed) {
+        return Ok(());
+    }
     let Some(writes) = SuccessWrites::load(context.transaction, id)? else { return Ok(()) };
     if let Some(commit) = record.get_commit().filter(|commit| commit.rewrite_count > 0) {
         retire_replaced_writes(context.transaction, id, commit, writes.shared_keys.clone())?;

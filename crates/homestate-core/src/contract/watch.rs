@@ -58,13 +58,16 @@ impl Read {
 }
 
 impl WriteHeader<'_> {
+    /// A device's `Retire` is a put whose value was left out of the upload, and the cloud's is a purge.
+    pub fn is_purge(&self) -> bool {
+        self.operation == Operation::Retire && self.device == DeviceId::CLOUD
+    }
+
     /// Reports whether this write changes one of the `reads` of an action of `submitter`, and its author had not seen
     /// the commit, which is visible from `commit_position` on. The action's reader had not seen the write.
     pub fn contests(&self, submitter: DeviceId, reads: &[Read], commit_position: Position) -> bool {
-        // A device's `Retire` is a put whose value was left out of the upload, and the cloud's is a purge.
-        let is_purge = self.operation == Operation::Retire && self.device == DeviceId::CLOUD;
         self.device != submitter
-            && !is_purge
+            && !self.is_purge()
             && self.read_position < commit_position
             && reads.iter().any(|read| read.is_changed_by(self.key, self.operation == Operation::Delete))
             && self.find_carried_version().is_none()

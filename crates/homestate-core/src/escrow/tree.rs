@@ -219,12 +219,22 @@ pub(crate) fn find_member_violation(view: &mut dyn ItemView, budget: &str, membe
     Ok(with_tree(view, budget, None, |tree| tree.find_member_violation(member))?.flatten())
 }
 
-/// Returns an upper bound of what a gated spend could be charged at `now_ms`, or `None` for an unknown budget.
-pub(crate) fn get_unspent_amount(view: &mut dyn ItemView, budget: &str, now_ms: i64) -> Result<Option<u64>> {
-    with_tree(view, budget, Some(now_ms), |tree| {
+/// Returns an upper bound of what `spend` could be charged at `now_ms` after the `earlier` spends of its group, or `None` for
+/// an unknown budget.
+pub(crate) fn get_unspent_amount(
+    view: &mut dyn ItemView,
+    spend: &Spend,
+    earlier: &[&Spend],
+    now_ms: i64,
+) -> Result<Option<u64>> {
+    with_tree(view, &spend.budget, Some(now_ms), |tree| {
         let devices =
             Vec::from_iter(tree.iter_ledgers().flat_map(|ledger| &ledger.accounts).map(|account| account.device));
-        tree.list_levels().iter().map(|level| level.compute_recall_bounds(&devices).0).min().unwrap_or(0)
+        let compute_remainder = |level: &Level<'_>| {
+            let counted = earlier.iter().filter(|spend| level.contains_budget(&spend.budget));
+            level.compute_recall_bounds(&devices).0.saturating_sub(counted.map(|spend| spend.amount).sum())
+        };
+        tree.list_levels().iter().map(compute_remainder).min().unwrap_or(0)
     })
 }
 

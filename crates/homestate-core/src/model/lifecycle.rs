@@ -217,6 +217,12 @@ impl Commit {
         self.outcome.is_some_and(Outcome::is_void)
     }
 
+    /// Reports whether a report or an executor's result may yet make the outcome `succeeded`. A `failed` or `not_run` that only
+    /// a report has stated loses against a concurrent one.
+    pub(crate) fn may_yet_succeed(&self) -> bool {
+        self.outcome != Some(Outcome::Succeeded) && !self.get_executor_outcome().is_some_and(Outcome::is_void)
+    }
+
     /// Reports whether the effect is waiting to start or is running.
     pub fn is_pending(&self) -> bool {
         self.executor != Executor::None && self.outcome.is_none()

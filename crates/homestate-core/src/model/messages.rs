@@ -219,12 +219,25 @@ pub struct Attempt {
     pub age_ms: i64,
     /// A reading of the authority's clock from before the submission. It bounds `age_ms`.
     pub not_before_ms: Option<i64>,
+    /// The time of the submission by the authority's clock. It takes the place of `age_ms`.
+    pub submitted_at_ms: Option<i64>,
+    /// The action has expired under the policy of its submission, and is sent only to be refused. It does not apply to the
+    /// followers.
+    pub is_expired: bool,
     /// No other session has had a request for this submission.
     pub is_first_session: bool,
     /// The process that asks for the permit of [`Executor::Device`].
     pub process: Option<Process>,
-    /// The submitter's cursor, if the request has overtaken pending writes. None of those touches its reads.
+    /// The submitter's cursor, if the request has overtaken pending writes. None of those can affect its decision.
     pub overtaking_cursor: Option<crate::Cursor>,
+}
+
+impl Attempt {
+    /// Returns the time of the submission by the authority's clock, for a request that arrives at `now_ms`.
+    pub fn compute_submission_time_ms(&self, now_ms: i64) -> i64 {
+        let time_ms = self.submitted_at_ms.unwrap_or(now_ms.saturating_sub(self.age_ms.max(0)));
+        self.not_before_ms.map_or(time_ms, |bound_ms| time_ms.max(bound_ms))
+    }
 }
 
 impl Request {

@@ -6,7 +6,7 @@ use crate::{
     log::Replica,
     model::{self, POLICY_KEY, StoredPolicy},
     request::Request,
-    system,
+    system::{self, SystemKey},
     token::{SelectorSet, has_seen},
     wire::Message,
 };
@@ -21,7 +21,7 @@ pub(super) struct Queued {
     preceding_writes: Option<VersionVector>,
     /// How often later writes were added to `preceding_writes`.
     extension_count: u32,
-    /// Present if the submission may overtake writes: the pending ones under its reads, as of the last scan.
+    /// Present if the submission may overtake writes: the pending ones within its contract, as of the last scan.
     overtaking_limit: Option<VersionVector>,
 }
 
@@ -54,6 +54,7 @@ impl Queued {
         // The scan reads every pending write, so it is repeated only when its last result no longer holds the action back.
         if delivered.contains_all(limit) {
             limit.extend(list_writes_under_reads(replica, &self.message)?);
+            limit.extend(list_writes_ahead_of_spend(replica, &self.message)?);
         }
         let (
             true,
@@ -129,6 +130,26 @@ fn list_writes_under_reads(replica: &mut (impl Replica + ?Sized), message: &Mess
         let (mut selectors, head) = (SelectorSet::for_reads(reads), replica.get_head()?.position);
         selectors.keys.extend(grants.map(str::as_bytes));
         replica.scan_changes(head, &selectors, &mut |_, version, _| versions.push(version))?;
+    }
+    Ok(versions)
+}
+
+/// If `message` submits a spend, returns the pending system writes. A report, a counter or a record may each change what
+/// the budget has left, so only the kinds that accompany ordinary writes are exempt.
+fn list_writes_ahead_of_spend(replica: &mut (impl Replica + ?Sized), message: &Message) -> Result<Vec<Version>> {
+    use SystemKey::{Acknowledged, Delegation, Overwrites, Receipt, SyncTime, SyncedPosition};
+    let mut versions = Vec::new();
+    if let Some((Request::Contract(model::Request::Submit { submission, .. }), _)) = message.get_request()
+        && submission.spend.is_some()
+    {
+        let (selectors, head) = (SelectorSet::for_prefixes(["\0"]), replica.get_head()?.position);
+        replica.scan_changes(head, &selectors, &mut |key, version, _| {
+            let is_exempt = matches!(
+                SystemKey::find(key),
+                Some(Acknowledged | Delegation | Overwrites | Receipt | SyncTime | SyncedPosition)
+            );
+            versions.extend((!is_exempt).then_some(version));
+        })?;
     }
     Ok(versions)
 }

@@ -107,13 +107,11 @@ impl SubmissionAges {
                 let end_ms = if id <= self.last_announced_id { self.hello_uptime_ms } else { now_ms };
                 Attempt { age_ms: attempt.age_ms.saturating_add_unsigned(end_ms.saturating_sub(uptime_ms)), ..*attempt }
             }
-            // With an unbounded age, the gate takes `not_before_ms` for the time of submission.
             QueueTime::Cloud { time_ms } => {
                 let estimate_ms = time_ms.saturating_sub(attempt.age_ms);
                 let bound = self.latest_times_ms.get(&id);
                 let submitted_ms = bound.map_or(estimate_ms, |bound| bound.limit_estimate(estimate_ms));
-                let not_before_ms = attempt.not_before_ms.max(Some(submitted_ms));
-                Attempt { age_ms: i64::MAX, not_before_ms, ..*attempt }
+                Attempt { submitted_at_ms: Some(submitted_ms), ..*attempt }
             }
         };
     }

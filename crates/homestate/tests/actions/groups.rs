@@ -2,10 +2,11 @@
 
 use homestate::{
     DeviceId,
-    action::{Action, ActionGroup, ActionId, ActionState, Executor, Outcome, Reason, Spend, Verdict},
+    action::{Action, ActionGroup, ActionId, ActionState, Executor, Outcome, Reason, Spend, Timestamp, Verdict},
 };
 use homestate_core::{
     contract::{self, HoldIndex, Request},
+    membership,
     system::SystemKey,
     view::ItemView,
 };
@@ -45,10 +46,19 @@ fn assert_fault(world: &World, index: usize, request_id: &str, reason: Reason) {
 
 #[track_caller]
 pub fn assert_gate_is_empty(world: &mut World) {
+    assert_gate_keeps_only(world, &[]);
+}
+
+/// The gate must have nothing but the `writes_on_success` of `request_ids`.
+#[track_caller]
+pub fn assert_gate_keeps_only(world: &mut World, request_ids: &[&str]) {
     world.run_rounds();
     assert!(HoldIndex::load(&mut world.log).unwrap().is_empty());
     for kind in [SystemKey::HeldContent, SystemKey::Relations, SystemKey::SuccessWrites, SystemKey::Effect] {
-        assert_eq!(world.log.list_items(kind.get_prefix(), None, 9).unwrap(), [], "{kind:?}");
+        let items = world.log.list_items(kind.get_prefix(), None, 9).unwrap();
+        let ids = items.iter().map(|item| ActionId::parse_prefixed_key(kind.get_prefix(), &item.key).unwrap());
+        let expected = if kind == SystemKey::SuccessWrites { request_ids } else { &[] };
+        assert_eq!(Vec::from_iter(ids.map(|id| id.request_id)), expected, "{kind:?}");
     }
 }
 
@@ -288,4 +298,67 @@ fn restored_store_repeats_the_reasons_of_an_offline_cancellation() {
         assert_fault(&world, LAPTOP, "hotel", Reason::Cancelled);
         assert_gate_is_empty(&mut world);
     }
+}
+
+#[test]
+fn group_that_expires_without_a_handler_blames_the_expired_action() {
+    for (index, request_id) in TRIP.into_iter().enumerate() {
+        let mut world = World::create_with_shares([0; 3]);
+        let mut trip = build_trip(Executor::Device, [1; 3]);
+        trip.actions[index].expires_in_s = Some(5);
+        world.get_store(LAPTOP).replace_effect_handler(None);
+        world.get_store(LAPTOP).submit_group(trip).unwrap();
+        world.advance_time(6000);
+        world.sync(LAPTOP);
+        assert_fault(&world, LAPTOP, request_id, Reason::Expired);
+    }
+}
+
+#[test]
+fn reported_failure_of_an_action_without_an_executor_stops_the_later_effects() {
+    for executor in [Executor::Device, Executor::Cloud] {
+        let mut world = World::create_with_shares([0; 3]);
+        let mut trip = build_trip(executor, [300, 200, 100]);
+        (trip.actions[0].executor, trip.actions[0].not_before) = (Executor::None, Some(Timestamp(world.now_ms + 1000)));
+        submit_and_sync(&mut world, LAPTOP, trip);
+        world.advance_time(1000);
+        world.sync(PHONE);
+        world.get_store(PHONE).report_outcome("flight", Outcome::Failed.into()).unwrap();
+        world.sync(PHONE);
+        if executor == Executor::Cloud {
+            let id = ActionId::new("hotel", get_device_id(LAPTOP));
+            world.send_request(Request::StartAttempt { id, dispatcher: 1, retry_window_ms: None }).unwrap();
+        }
+        assert_eq!(list_outcomes(&mut world), [Outcome::Failed, Outcome::NotRun, Outcome::NotRun].map(Some));
+        world.sync(LAPTOP);
+        assert_eq!((world.effects.len(), world.get_budget().spent), (0, 0));
+        assert_gate_is_empty(&mut world);
+    }
+}
+
+#[test]
+fn nobody_is_asked_to_approve_a_group_that_the_budget_cannot_pay() {
+    for (amounts, request_id) in [([600, 600, 1], "hotel"), ([990, 5, 6], "taxi")] {
+        let mut world = World::create_with_shares([0; 3]);
+        world.set_policy(r#"{"kinds": {"*": {}, "book": {"approval": {"above": 50}}}}"#);
+        let mut trip = build_trip(Executor::None, amounts);
+        trip.actions[2].kind = "ride".into();
+        submit_and_sync(&mut world, WATCH, trip);
+        assert_fault(&world, WATCH, request_id, Reason::OverBudget);
+    }
+}
+
+#[test]
+fn removal_of_an_approver_lists_the_voided_approval_and_refuses_what_nobody_can_approve() {
+    let mut world = World::create_with_shares([0; 3]);
+    world.set_policy(r#"{"kinds": {"book": {"approval": {}}}}"#);
+    world.send_request(Request::SubmitGroup(build_trip(Executor::None, [1; 3]))).unwrap();
+    answer_action(&mut world, PHONE, "flight", Verdict::Approved).unwrap();
+    let remove_device = |world: &mut World, index| {
+        world.change_membership(membership::Request::RemoveDevice { device: get_device_id(index) })
+    };
+    remove_device(&mut world, PHONE);
+    assert_eq!(list_approvals(&mut world, LAPTOP).len(), 3);
+    remove_device(&mut world, LAPTOP);
+    assert_refused(&get_logged_status(&mut world, "flight"), Reason::Policy);
 }

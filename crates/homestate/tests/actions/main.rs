@@ -35,6 +35,7 @@ mod restores;
 mod schedules;
 mod scopes;
 mod sequences;
+mod sign_ins;
 mod slow_links;
 mod summaries;
 mod version_1_retries;

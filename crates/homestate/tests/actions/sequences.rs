@@ -3,7 +3,11 @@
 use homestate::action::{Action, ActionWrite, Consistency, Executor, Outcome, Reason};
 use homestate_core::{contract::Request, restore, view::ItemView as _};
 
-use crate::{approvals::get_logged_status, groups::assert_gate_is_empty, world::*};
+use crate::{
+    approvals::get_logged_status,
+    groups::{assert_gate_is_empty, assert_gate_keeps_only},
+    world::*,
+};
 
 pub fn build_writes(key: &str, value: &str) -> Vec<ActionWrite> {
     vec![ActionWrite { key: key.into(), value: Some(value.to_owned().into()) }]
@@ -112,7 +116,8 @@ fn dependent_action_follows_the_outcome_and_ignores_its_writes() {
             assert_refused(&world.get_status(LAPTOP, "hotel"), Reason::DependencyFailed);
             assert_refused(&world.get_status(LAPTOP, "taxi"), Reason::DependencyFailed);
         }
-        assert_gate_is_empty(&mut world);
+        // A concurrent report of `succeeded` may still overturn the reported failure.
+        assert_gate_keeps_only(&mut world, if outcome == Outcome::Failed { &["flight"] } else { &[] });
     }
 }
 
@@ -262,4 +267,46 @@ fn dependent_action_ignores_the_original_writes_that_return_after_an_override() 
     world.get_store(LAPTOP).report_outcome("flight", Outcome::Succeeded.into()).unwrap();
     assert_eq!(world.submit_and_sync(LAPTOP, hotel).reason, None);
     assert_eq!(get_values(&world, LAPTOP, "trip"), ["hotel pending"]);
+}
+
+#[test]
+fn success_that_overturns_a_reported_failure_applies_the_writes() {
+    let mut world = World::create_with_shares([0; 3]);
+    world.effect_outcome = Some(Outcome::Unknown);
+    world.submit_and_sync(LAPTOP, plan_step(&world, "book", "flight", &[]));
+    (0..2).for_each(|_| world.sync_all());
+    world.get_store(PHONE).report_outcome("flight", Outcome::Succeeded.into()).unwrap();
+    world.send_request(Request::Report { request_id: "flight".into(), report: Outcome::Failed.into() }).unwrap();
+    (0..2).for_each(|_| world.sync_all());
+    assert_eq!(get_values(&world, WATCH, "trip"), ["flight booked"]);
+    assert_gate_is_empty(&mut world);
+}
+
+#[test]
+fn local_dependent_waits_for_the_success_writes_of_a_relayed_report() {
+    let mut world = World::create_with_shares([300, 0, 0]);
+    world.effect_outcome = Some(Outcome::Unknown);
+    world.submit_and_sync(LAPTOP, plan_step(&world, "buy", "flight", &[]));
+    (0..2).for_each(|_| world.sync_all());
+    world.get_store(PHONE).report_outcome("flight", Outcome::Succeeded.into()).unwrap();
+    world.sync_peers(PHONE, LAPTOP);
+    let (depends_on, writes) = (vec!["flight".into()], build_writes("trip", "paid"));
+    world.submit(LAPTOP, Action { depends_on, writes, ..Action::new("pay", "timer") });
+    (0..2).for_each(|_| world.sync_all());
+    assert_eq!(get_values(&world, WATCH, "trip"), ["paid"]);
+}
+
+#[test]
+fn dependent_waits_for_success_writes_that_a_full_round_has_postponed() {
+    let mut world = World::create_with_shares([0; 3]);
+    world.effect_outcome = Some(Outcome::Unknown);
+    world.submit_and_sync(LAPTOP, plan_step(&world, "book", "flight", &[]));
+    let (depends_on, writes) = (vec!["flight".into()], build_writes("trip", "paid"));
+    world.submit_and_sync(LAPTOP, Action { depends_on, writes, ..Action::new("pay", "book") });
+    world.sync_all();
+    world.authority.set_max_round_bytes(1);
+    world.get_store(PHONE).report_outcome("flight", Outcome::Succeeded.into()).unwrap();
+    world.sync(PHONE);
+    world.sync(WATCH);
+    assert_eq!(get_values(&world, WATCH, "trip"), ["paid"]);
 }

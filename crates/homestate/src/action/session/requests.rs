@@ -63,15 +63,14 @@ impl ActionSession {
         let cancelled = Vec::from_iter(entries.iter().filter(|entry| entry.progress.phase.is_cancelling()));
         for (&id, sent) in self.in_flight.range_mut(first_id..) {
             sent.sent_at = step.now.boot_time;
-            let entry = cancelled.iter().find(|entry| sent.request_id.as_ref() == Some(&entry.submission.request_id));
-            if let Some(entry) = entry.filter(|_| !sent.is_cancellation) {
+            let Some(sent_id) = sent.request_id.as_deref().filter(|_| !sent.is_cancellation) else { continue };
+            if let Some(entry) = cancelled.iter().find(|entry| is_in_request_of(entry, sent_id)) {
                 session.replace_queued_request(id, request::Request::Contract(build_request(step, entry, false)));
-                let (request_id, is_live, revision) = (sent.request_id.take(), sent.is_live, sent.revision);
                 *sent = SentRequest {
-                    request_id,
+                    request_id: Some(entry.submission.request_id.clone()),
                     is_cancellation: true,
-                    is_live,
-                    revision,
+                    is_live: entry.is_live,
+                    revision: sent.revision,
                     ..SentRequest::for_store(sent.sent_at)
                 };
             }
@@ -155,7 +154,11 @@ impl ActionSession {
             // A crash ends every effect that has a permit, and a permit would expire in a long queue.
             let queued_count = if is_live { 0 } else { step.count_queued_effects() };
             let mut free_count = MAX_REQUESTS_IN_FLIGHT.saturating_sub(busy_ids.len() + queued_count);
-            for entry in entries.iter_mut().filter(|entry| entry.is_live == is_live) {
+            for index in 0..entries.len() {
+                let entry = &mut entries[index];
+                if entry.is_live != is_live {
+                    continue;
+                }
                 if free_count == 0 || (!is_live && !self.backlog_window.check_room(byte_count)) {
                     break;
                 }
@@ -176,9 +179,25 @@ impl ActionSession {
                     step.output.needs_session |= entry.awaits_capacity.as_mut().is_some_and(std::mem::take);
                     continue;
                 }
-                if step.holder.has_related_cancellation(step.transaction, &entry.submission)? {
-                    entry.apply(step.transaction, Event::Cancel)?;
+                let followers = groups.get_followers(request_id);
+                for &member in followers.iter().chain([&index]) {
+                    if step.holder.has_related_cancellation(step.transaction, &entries[member].submission)? {
+                        entries[member].apply(step.transaction, Event::Cancel)?;
+                    }
                 }
+                // The follower's own request cancels the group.
+                if followers.iter().any(|&member| entries[member].progress.phase.is_cancelling())
+                    && !entries[index].progress.phase.is_cancelling()
+                {
+                    step.output.needs_session = true;
+                    continue;
+                }
+                let expires_soon = followers.iter().chain([&index]).any(|&member| {
+                    let progress = &entries[member].progress;
+                    progress.expiry_ms.saturating_sub(step.now.estimate_age_ms(progress.submitted_at))
+                        <= SHORT_EXPIRY_MS
+                });
+                let entry = &mut entries[index];
                 let request_id = entry.submission.request_id.as_str();
                 let must_send = entry.get_send_deadline_ms().is_some();
                 if claims_permit(step, entry) && !take_slot(request_id, &entry.submission.kind) && !must_send {
@@ -216,8 +235,6 @@ impl ActionSession {
                 if entry.record_send(step.transaction, step.process.nonce)? {
                     step.holder.record_send(step.transaction, &entry.submission)?;
                 }
-                let remaining_ms =
-                    entry.progress.expiry_ms.saturating_sub(step.now.estimate_age_ms(entry.progress.submitted_at));
                 let has_rebooted = entry.progress.submitted_at.boot_time.boot_id != sent_at.boot_id;
                 let permit_request = claims_permit(step, entry).then(Arc::default);
                 entry.permit_request = permit_request.as_ref().map(Arc::downgrade).unwrap_or_default();
@@ -229,8 +246,7 @@ impl ActionSession {
                     is_live,
                     lacks_handler,
                     may_overtake,
-                    clock_reader: (may_commit && (has_rebooted || remaining_ms <= SHORT_EXPIRY_MS))
-                        .then_some(step.process.holder),
+                    clock_reader: (may_commit && (has_rebooted || expires_soon)).then_some(step.process.holder),
                     time_bound: step
                         .holder
                         .clock_history
@@ -344,6 +360,12 @@ impl ActionSession {
     }
 }
 
+/// Reports whether the request of the action `sent_id` is that of `entry`, or submits the group of `entry`.
+fn is_in_request_of(entry: &Entry, sent_id: &str) -> bool {
+    entry.submission.request_id == sent_id
+        || (entry.is_held() && entry.submission.get_group().is_some_and(|group| group.contains(sent_id)))
+}
+
 /// Reports whether the store was copied before the action's release, so that its original may refuse it without the gate.
 fn is_refusable_by_original(step: &mut Step<'_, '_>, entry: &Entry) -> Result<bool> {
     Ok(entry.progress.restriction == Some(SendRestriction::Unreleased)
@@ -352,7 +374,7 @@ fn is_refusable_by_original(step: &mut Step<'_, '_>, entry: &Entry) -> Result<bo
         && contract::get_record_or_hold(step.transaction, &entry.get_action_id(step.principal.device))?.is_none())
 }
 
-/// Reports whether only the pending writes under its reads and its grant can affect the decision of `entry`.
+/// Reports whether the request of `entry` may precede the pending writes outside its contract. The session selects those.
 fn may_overtake_writes(step: &mut Step<'_, '_>, entry: &Entry) -> Result<bool> {
     let submission = &entry.submission;
     // A decided action may have a pending record. The outcome of another action may free a key or end a dependency.
@@ -364,8 +386,7 @@ fn may_overtake_writes(step: &mut Step<'_, '_>, entry: &Entry) -> Result<bool> {
     if !is_independent || step.transaction.get_unpositioned_versions().is_empty() {
         return Ok(false);
     }
-    // A pending release or refund matters only to a spend that the free pool does not cover. The status includes those,
-    // and the ledger omits an allowance's ancestors.
+    // The gate would return a spend that the free pool does not cover. The ledger omits an allowance's ancestors.
     let Some(Spend { budget, amount }) = &submission.spend else { return Ok(true) };
     let ledgers = escrow::list_ledgers(step.transaction)?;
     Ok(ledgers.iter().any(|ledger| ledger.name == *budget && ledger.get_available() >= *amount)
@@ -418,17 +439,12 @@ fn build_request(step: &Step<'_, '_>, entry: &Entry, is_lookup: bool) -> Request
             content_hash: submission.content_hash,
         };
     }
-    let attempt = if is_submittable(step, entry) {
-        Attempt {
-            age_ms: step.now.estimate_age_ms(progress.submitted_at),
-            is_first_session: false,
-            not_before_ms: progress.not_before_ms,
-            process: claims_permit(step, entry).then_some(step.process),
-            overtaking_cursor: None,
-        }
-    } else {
-        // It has expired by the policy of its submission. With this age the gate agrees, whatever its policy allows.
-        Attempt { age_ms: i64::MAX, ..Attempt::default() }
+    let attempt = Attempt {
+        age_ms: step.now.estimate_age_ms(progress.submitted_at),
+        not_before_ms: progress.not_before_ms,
+        is_expired: !is_submittable(step, entry),
+        process: claims_permit(step, entry).then_some(step.process),
+        ..Attempt::default()
     };
     Request::Submit { submission: build_sent_submission(submission).into(), followers: Vec::new(), attempt }
 }

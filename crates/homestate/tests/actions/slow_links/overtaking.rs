@@ -222,3 +222,22 @@ fn action_that_is_cancelled_before_it_can_overtake_does_not_commit() {
     assert_refused(&timed.world.get_status(LAPTOP, "trip"), Reason::Cancelled);
     assert_eq!(timed.world.get_budget().spent, 0);
 }
+
+#[test]
+fn spend_follows_a_pending_report_of_a_larger_charge() {
+    let build_spend = |request_id, amount| Action { executor: Executor::None, ..build_booking(request_id, amount) };
+    let mut world = World::create();
+    world.set_budget(100, 0);
+    world.sync_all();
+    assert_committed(&world.submit_and_sync(LAPTOP, build_spend("taxi", 10)));
+    let mut timed = TimedWorld::new(world);
+    timed.connect(LAPTOP, HUB_LINK);
+    timed.run_for(500);
+    import_items(&mut timed, 100);
+    let report = homestate::action::Report { charged: Some(90), ..Outcome::Succeeded.into() };
+    timed.world.get_store(LAPTOP).report_outcome("taxi", report).unwrap();
+    timed.run_for(100);
+    decide_action(&mut timed, LAPTOP, build_spend("dinner", 80));
+    assert_refused(&timed.world.get_status(LAPTOP, "dinner"), Reason::OverBudget);
+    assert_eq!(timed.world.get_budget().spent, 90);
+}

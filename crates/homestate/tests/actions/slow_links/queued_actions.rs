@@ -1,6 +1,6 @@
 //! Actions that wait on their device behind an upload, or whose own upload is slow.
 
-use homestate::action::{ActionWrite, Executor, OnUnavailable, Outcome};
+use homestate::action::{ActionGroup, ActionWrite, Executor, OnUnavailable, Outcome};
 
 use super::*;
 
@@ -338,4 +338,82 @@ fn permit_whose_reply_is_late_starts_no_effect() {
     run_slow_round_trips(&mut world, 10, UPLOAD_DURATION_MS);
     assert_committed(&world.get_status(PHONE, "first"));
     assert!(world.effects.is_empty());
+}
+
+const GROUP: [&str; 3] = ["flight", "hotel", "taxi"];
+
+fn build_group() -> ActionGroup {
+    let actions = GROUP.map(|request_id| Action { executor: Executor::Cloud, ..Action::new(request_id, "book") });
+    ActionGroup { group_id: "trip".into(), actions: actions.into() }
+}
+
+#[track_caller]
+fn assert_group_is_refused(world: &World, fault_id: &str, reason: Reason) {
+    for request_id in GROUP {
+        let expected_reason = if request_id == fault_id { reason } else { Reason::GroupFailed };
+        assert_refused(&world.get_status(PHONE, request_id), expected_reason);
+    }
+}
+
+#[test]
+fn cancellation_of_any_action_of_a_queued_group_refuses_the_group() {
+    for (request_id, is_live) in GROUP.into_iter().flat_map(|request_id| [(request_id, true), (request_id, false)]) {
+        let mut world = World::create();
+        if is_live {
+            world.connect(PHONE);
+        }
+        save_backlog(&world);
+        world.get_store(PHONE).submit_group(build_group()).unwrap();
+        if !is_live {
+            world.open_link(PHONE);
+        }
+        run_round_trips(&mut world, PHONE, 2);
+        world.get_store(PHONE).cancel_action(request_id).unwrap();
+        world.deliver_messages();
+        assert_group_is_refused(&world, request_id, Reason::Cancelled);
+    }
+}
+
+#[test]
+fn time_on_the_link_counts_against_the_expiry_of_each_action_of_a_group() {
+    for (index, request_id) in GROUP.into_iter().enumerate() {
+        let (mut world, mut group) = (World::create(), build_group());
+        group.actions[index].expires_in_s = Some(2);
+        world.connect(PHONE);
+        world.get_store(PHONE).submit_group(group).unwrap();
+        stall_submission(&mut world, 8000);
+        assert_group_is_refused(&world, request_id, Reason::Expired);
+    }
+}
+
+/// Exchanges the phone's messages, and delays its submission on the link by `delay_ms`.
+fn stall_submission(world: &mut World, delay_ms: i64) {
+    use homestate_core::{contract, request::Request};
+    for _ in 0..4 {
+        let incoming = world.take_cloud_messages(PHONE);
+        let TestDevice { store, link: Some(link), .. } = &mut world.devices[PHONE] else { panic!("no link") };
+        let (session, messages) = (link.session, link.exchange.run_step(store, incoming, usize::MAX).messages);
+        for message in messages {
+            if matches!(message.get_request(), Some((Request::Contract(contract::Request::Submit { .. }), _))) {
+                world.advance_time(delay_ms);
+            }
+            world.authority.receive(session, message);
+        }
+    }
+    world.deliver_messages();
+}
+
+#[test]
+fn audit_has_the_time_of_the_submission_of_an_action_that_was_queued() {
+    for (expires_in_s, has_handler) in [(600, true), (5, true), (5, false)] {
+        let mut world = World::create();
+        let (submitted_at_ms, expires_in_s) = (world.now_ms, Some(expires_in_s));
+        if !has_handler {
+            world.get_store(PHONE).replace_effect_handler(None);
+        }
+        world.submit(PHONE, Action { expires_in_s, executor: Executor::Device, ..Action::new("trip", "book") });
+        world.advance_time(8000);
+        world.sync_all();
+        assert_eq!(world.get_store(WATCH).audit_action("trip").unwrap().submitted_at_ms, Some(submitted_at_ms));
+    }
 }

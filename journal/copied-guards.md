@@ -14,9 +14,8 @@ was spent against a limit of 100.00. The docs said to exclude the directory from
 The rename gained more than was expected: a restore over the directory leaves the real guard beside the old one, so the store
 counts as merely restored, keeps its share and repeats nothing. The first design only detected the case, with a second file.
 
-**Remains.** A snapshot of the file system keeps every attribute. A guard of 0.3.0 has no recorded identity, and is adopted: a birth
-time after its modification time would show a copy, but would strand the share of whoever copied the files for the upgrade. A power
-loss can undo the last renames, so an in-place restore of a backup from just before it goes unseen.
+**Remains.** A snapshot of the file system keeps every attribute. Later fixes cover [a guard of 0.3.0](bugs/copied-old-guard-spends-twice.md)
+and [a power loss](bugs/power-loss-hides-restore-in-place.md), for which the rename now has a sync.
 
 ## Releases and transfers
 
@@ -45,4 +44,4 @@ unmounted, and was then restored. Store and guard agreed, so 120 was spent of a 
 The store already marked each spend until the guard had it, but a new holder or a repair deleted that marker. They now keep it, so a spend has
 no further disk sync, and a store that moves after a completed spend needs no waiver. `tests/actions/missing_guards.rs` has the cases.
 
-**Remains.** A repair whose marker is destroyed and whose guard is missing too uploads the spend, because nothing shows the interruption.
+A repair whose marker may be destroyed [waits too](bugs/destroyed-marker-uploads-unguarded-spend.md).

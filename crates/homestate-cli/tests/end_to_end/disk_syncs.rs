@@ -50,7 +50,7 @@ fn a_get_command_syncs_nothing_and_a_put_command_seven_times() {
 }
 
 #[test]
-fn an_open_store_syncs_three_times_for_a_put_and_four_times_before_an_escrow_effect() {
+fn an_open_store_syncs_three_times_for_a_put_and_five_times_before_an_escrow_effect() {
     let fixture = Fixture::start();
     let [phone] = fixture.join_owners(["phone"]);
     phone.set_up_contracts();
@@ -64,8 +64,8 @@ fn an_open_store_syncs_three_times_for_a_put_and_four_times_before_an_escrow_eff
     let mut purchase = build_purchase("milk", 100);
     purchase["executor"] = "device".into();
     let submit = || phone.submit_action(&purchase, &["--offline", "--exec", RECORDING_HANDLER]).expect_json(0);
-    // The commit and the guard precede the effect, and the commit of its outcome follows.
-    assert_eq!(counter.count_syncs(|| assert_eq!(submit()["outcome"], json!("succeeded"))), 4 + 3);
+    // The commit, the guard and its directory precede the effect, and the commit of its outcome follows.
+    assert_eq!(counter.count_syncs(|| assert_eq!(submit()["outcome"], json!("succeeded"))), 5 + 3);
 }
 
 /// No commit records that the guard has the spend before its effect starts. The lock file does, without a sync.

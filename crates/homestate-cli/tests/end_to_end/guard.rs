@@ -2,6 +2,7 @@
 
 use std::{fs, process::Command};
 
+use homestate_powerloss::{TrackedDirectory, build_preload_list, install_library};
 use serde_json::{Value, json};
 
 use crate::{actions::build_purchase, support::*};
@@ -151,6 +152,47 @@ fn guard_of_an_earlier_release_keeps_its_share_and_its_later_copy_does_not() {
 }
 
 #[test]
+fn restored_guard_of_an_earlier_release_counts_as_lost() {
+    for (backup_script, restore_script) in [
+        ("tar cf home.tar watch state", "rm -r watch state; tar xf home.tar"),
+        // This copy has a new modification time. The pause exceeds the margin of the clocks.
+        ("mkdir old; cp -r watch state old", "rm -r watch state; sleep 1; cp -r old/. ."),
+    ] {
+        let fixture = Fixture::start();
+        let [phone, watch] = fixture.join_owners(["phone", "watch"]);
+        grant_share(&phone, &watch);
+        downgrade_guards(&fixture);
+        run_script(&fixture, backup_script);
+        run_purchase(&watch, "milk", &["--offline"]).expect_json(0);
+        run_script(&fixture, restore_script);
+        run_purchase(&watch, "milk", &["--offline"]).expect_json(3);
+        assert_eq!(fixture.read_effects(), ["milk"], "{restore_script}");
+        watch.call(&["sync"]);
+        assert_eq!(get_budget_field(&watch, "local_share"), 0, "{restore_script}");
+    }
+}
+
+#[test]
+fn restore_in_place_after_a_power_loss_spends_no_share_twice() {
+    let fixture = Fixture::start();
+    let [phone, watch] = fixture.join_owners(["phone", "watch"]);
+    grant_share(&phone, &watch);
+    run_script(&fixture, "mkdir old; cp -a watch state old");
+    let tracked = TrackedDirectory::start(&fixture.get_path("state")).unwrap();
+    let mut command = watch.build_command(PROGRAM);
+    let preload_list = build_preload_list(&install_library(&fixture.get_path("library")).unwrap());
+    let daemon = watch.spawn_daemon(command.args(["serve", "--offline", "--json"]).env("LD_PRELOAD", preload_list));
+    run_purchase(&watch, "milk", &["--offline"]).expect_json(0);
+    drop(daemon);
+    assert!(tracked.discard_unsynced_writes().unwrap().intercepted_count > 0);
+    drop(tracked);
+
+    run_script(&fixture, "rm -r watch; cp -a old/. .");
+    run_purchase(&watch, "bread", &["--offline"]);
+    assert_eq!(fixture.read_effects(), ["milk"]);
+}
+
+#[test]
 fn store_that_has_only_lost_its_guard_sends_its_held_actions_and_a_copy_does_not() {
     let fixture = Fixture::start();
     let [phone] = fixture.join_owners(["phone"]);
@@ -180,8 +222,8 @@ fn downgrade_guards(fixture: &Fixture) {
     let guard_directory = fixture.get_path("state/homestate/guards");
     fs::remove_file(guard_directory.join("CACHEDIR.TAG")).unwrap();
     for entry in Vec::from_iter(fs::read_dir(guard_directory).unwrap().map(Result::unwrap)) {
-        let mut bytes = fs::read(fs::read_dir(entry.path()).unwrap().next().unwrap().unwrap().path()).unwrap();
-        fs::remove_dir_all(entry.path()).unwrap();
+        let path = fs::read_dir(entry.path()).unwrap().next().unwrap().unwrap().path();
+        let mut bytes = fs::read(&path).unwrap();
         if bytes.len() > 4 * RECORD_STRIDE {
             bytes.truncate(4 * RECORD_STRIDE);
             // A record is its length, its checksum, its version and its fields. Version 1 ignores the last field.
@@ -191,8 +233,11 @@ fn downgrade_guards(fixture: &Fixture) {
                 let checksum = crc32fast::hash(&record[8..8 + length]);
                 record[4..8].copy_from_slice(&checksum.to_le_bytes());
             }
-            fs::write(entry.path().with_extension(""), bytes).unwrap();
+            // A new file would count as a copy.
+            fs::write(&path, bytes).unwrap();
+            fs::rename(path, entry.path().with_extension("")).unwrap();
         }
+        fs::remove_dir_all(entry.path()).unwrap();
     }
 }
 

@@ -222,7 +222,8 @@ pub fn restore_decision(
         system::write_value(transaction, &id.build_key(REPORTED_WRITES_PREFIX), &reported)?;
         has_written = true;
     }
-    if let Some(key) = build_idempotency_key(submission)?.filter(|_| !commit.is_void()) {
+    // A failed commit is named too, because a later report may overturn its failure.
+    if let Some(key) = build_idempotency_key(submission)? {
         has_written |= take_idempotency_key(transaction, key, id)?;
     }
     Ok(has_written)

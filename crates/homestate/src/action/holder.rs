@@ -4,7 +4,7 @@
 mod debits;
 mod retention;
 
-use std::path::PathBuf;
+use std::{io, path::PathBuf};
 
 use homestate_core::{
     DeviceId, Position,
@@ -71,6 +71,20 @@ pub(super) struct HolderDocument {
     pub is_removed: bool,
 }
 
+impl HolderDocument {
+    fn find_guard(&self, store: &Store, candidates: &Candidates<'_>) -> io::Result<Search> {
+        candidates.find_guard(store, self.id, self.sequence, self.estimate_sync_time_ms(store))
+    }
+
+    /// Returns the wall time of the saved sync, by the later of the authority's clock and this machine's.
+    fn estimate_sync_time_ms(&self, store: &Store) -> Option<i64> {
+        let (reading, clock) = (self.clock_reading?, store.get_clock());
+        let elapsed_ms = clock.get_boot_time().get_elapsed_ms(reading.requested_at);
+        let local_ms = elapsed_ms.map(|elapsed_ms| clock.get_wall_time_ms().saturating_sub_unsigned(elapsed_ms));
+        local_ms.max(Some(reading.cloud_ms))
+    }
+}
+
 /// The holder whose guard was not found, until its successor has synchronized. The guard may only be
 /// out of reach, as on a volume that is not mounted, so each open looks for it again.
 #[derive(Serialize, Deserialize)]
@@ -117,13 +131,17 @@ impl Holder {
         Ok(transaction.read_document(DOCUMENT_NAME)?.map(|document: HolderDocument| document.id))
     }
 
+    /// Returns the wall time of a sync of `holder`, if that is the stored one.
+    pub fn read_sync_time_ms(transaction: &StoreTransaction<'_>, holder: HolderId) -> Result<Option<i64>> {
+        let saved = transaction.read_document::<HolderDocument>(DOCUMENT_NAME)?.filter(|saved| saved.id == holder);
+        Ok(saved.and_then(|saved| saved.estimate_sync_time_ms(transaction.get_store())))
+    }
+
     /// Returns the stored id if its guard belongs to this store. It also works during a repair.
     pub fn read_guarded_id(transaction: &StoreTransaction<'_>) -> Result<Option<HolderId>> {
         let store = transaction.get_store();
         let candidates = Candidates::load(transaction, &*store.actions.guard)?;
-        let has_guard = |saved: &HolderDocument| {
-            matches!(candidates.find_guard(store, saved.id, saved.sequence), Ok(Search::Found(..)))
-        };
+        let has_guard = |saved: &HolderDocument| matches!(saved.find_guard(store, &candidates), Ok(Search::Found(..)));
         Ok(transaction.read_document(DOCUMENT_NAME)?.filter(has_guard).map(|saved| saved.id))
     }
 
@@ -640,13 +658,13 @@ fn find_holder(
 ) -> Result<(HolderDocument, GuardLocation, GuardState)> {
     let Some(saved) = saved else { return create_holder(transaction, candidates, None) };
     let store = transaction.get_store();
-    let current = candidates.find_guard(store, saved.id, saved.sequence)?;
+    let current = saved.find_guard(store, candidates)?;
     if let Some(ReplacedHolder { document, is_guard_damaged: false }) = replaced
         && match &current {
             Search::Found(_, guarded) => is_successor_unused(transaction, saved.id, guarded)?,
             Search::Lost { .. } => true,
         }
-        && let Search::Found(location, guarded) = candidates.find_guard(store, document.id, document.sequence)?
+        && let Search::Found(location, guarded) = document.find_guard(store, candidates)?
     {
         // A successor that has not synchronized has run nothing, and has no money.
         let document = HolderDocument { is_removed: saved.is_removed, ..document.clone() };

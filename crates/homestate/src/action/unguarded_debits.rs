@@ -101,11 +101,10 @@ impl Store {
         let configured = &*self.actions.guard;
         self.read(|transaction| {
             let Some((holder, marked)) = find_salvaged_debit(transaction)? else { return Ok(()) };
-            let search = Candidates::load(transaction, configured)?.find_guard(self, holder, marked.sequence)?;
-            let Search::Found(location, mut state) = search else {
-                // Salvaged counters alone do not show that a write of the guard was interrupted.
-                return read_unguarded_debit(transaction)?.map_or(Ok(()), |_| self.check_guard_loss_accepted());
-            };
+            let synced_at_ms = Holder::read_sync_time_ms(transaction, holder)?;
+            let candidates = Candidates::load(transaction, configured)?;
+            let search = candidates.find_guard(self, holder, marked.sequence, synced_at_ms)?;
+            let Search::Found(location, mut state) = search else { return self.check_guard_loss_accepted() };
             if marked.counters.has_debit_beyond(&state.counters) {
                 state.sequence = marked.sequence.max(state.sequence + 1);
                 state.counters = state.counters.merge(marked.counters);

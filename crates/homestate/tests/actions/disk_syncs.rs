@@ -21,7 +21,7 @@ use crate::world::*;
 /// The end-to-end tests count them on the real program.
 const SYNCS_PER_COMMIT: usize = 3;
 
-/// Counts the writes for each of which a `FileGuard` syncs once.
+/// Counts the writes for each of which a `FileGuard` syncs its file.
 #[derive(Clone, Debug, Default)]
 struct CountingGuard {
     inner: Arc<MemoryGuard>,

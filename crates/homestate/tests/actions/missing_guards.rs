@@ -1,7 +1,7 @@
 //! A store on disk that finds no rollback guard, after an interrupted spend and after a completed one.
 
 use std::{
-    fs::File,
+    fs::{self, File},
     io,
     panic::{self, AssertUnwindSafe},
     path::Path,
@@ -122,6 +122,30 @@ fn interrupted_spend_is_uploaded_without_its_guard_only_with_accept_loss() {
         world.sync_peers(WATCH, PHONE);
         assert_committed(&world.get_status(PHONE, "wine"));
     }
+}
+
+#[test]
+fn interrupted_spend_whose_marker_is_destroyed_is_uploaded_only_after_its_guard_has_returned() {
+    let (mut world, directory) = create_world();
+    let backup = world.take_backup(WATCH);
+    crash_during_spend(&mut world, &directory);
+    let (path, marker) = (directory.path().join("store.sqlite"), b"guard/unguarded-debit");
+    let (bytes, database) = (fs::read(&path).unwrap(), File::options().write(true).open(&path).unwrap());
+    let offsets = Vec::from_iter((0..bytes.len()).filter(|offset| bytes[*offset..].starts_with(marker)));
+    assert!(!offsets.is_empty());
+    for offset in offsets.into_iter().map(|offset| offset + marker.len()) {
+        crate::overwrite_bytes(&database, &[!bytes[offset]], offset as u64);
+    }
+    crate::overwrite_bytes(&database, &[0xff; 512], 0);
+    let mount_point = Arc::new(MountPoint(Mutex::default()));
+    reopen_store(&mut world, &directory, mount_point.clone());
+    assert_sync_refused(&mut world);
+
+    *mount_point.0.lock() = world.devices[WATCH].guard.clone();
+    world.sync(WATCH);
+    assert_eq!(world.get_budget().spent, 400);
+    world.reopen_device(WATCH, Some(&backup));
+    assert_held(&world.submit(WATCH, build_purchase("milk", 400)), Reason::StoreRestored);
 }
 
 #[test]

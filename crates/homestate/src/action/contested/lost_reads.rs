@@ -58,6 +58,24 @@ pub(in crate::action) fn read_unwatched_position(transaction: &StoreTransaction<
     transaction.read_document(UNWATCHED_POSITION_DOCUMENT)
 }
 
+/// Reports whether a pass through `examined_position` has seen the decision of `record`, which the gate made in this log.
+fn was_examined(
+    transaction: &mut StoreTransaction<'_>,
+    record: &ActionRecord,
+    examined_position: Position,
+) -> Result<bool> {
+    Ok(record.position < examined_position && record.decided_at_ms > Some(get_state(transaction)?.start_time_ms))
+}
+
+/// Reports whether a later pass of the search may take `watch` for lost, if that ended now.
+pub(super) fn would_count_as_lost(transaction: &mut StoreTransaction<'_>, watch: &Watch) -> Result<bool> {
+    let Some(position) = read_unwatched_position(transaction)? else { return Ok(false) };
+    let Some(search) = transaction.read_document::<Search>(SEARCH_DOCUMENT)? else { return Ok(true) };
+    let id = watch.build_action_id(transaction);
+    let Some(record) = get_record_or_hold(transaction, &id)? else { return Ok(false) };
+    Ok(record.position >= position && !was_examined(transaction, &record, search.position)?)
+}
+
 /// A rewind to `fork` lowers that position too, and restarts the search.
 pub(super) fn rewind_unwatched_position(transaction: &StoreTransaction<'_>, fork: Position) -> Result<()> {
     transaction.delete_document(SEARCH_DOCUMENT)?;
@@ -153,18 +171,17 @@ impl Watches {
             return Ok(false);
         }
         list_watches(transaction)?.iter().for_each(|(_, watch)| _ = request_ids.remove(&watch.request_id));
-        // An earlier pass has seen a commit that the gate made in this log, so its watch has ended and is not lost.
-        let restore_time_ms = get_state(transaction)?.start_time_ms;
-        let was_examined =
-            |record: &ActionRecord| record.position < examined_position && record.decided_at_ms > Some(restore_time_ms);
         let mut watches = Vec::new();
         for request_id in request_ids.into_iter().filter(|request_id| !has_reads(request_id)) {
-            let record = get_record_or_hold(transaction, &ActionId::new(&request_id, device))?;
-            let record = record.filter(|record| record.position >= min_decision_position && !was_examined(record));
-            let may_be_contested = record.is_some_and(|record| match record.decision {
+            let Some(record) = get_record_or_hold(transaction, &ActionId::new(&request_id, device))? else { continue };
+            // Its watch has ended, and is not lost.
+            if record.position < min_decision_position || was_examined(transaction, &record, examined_position)? {
+                continue;
+            }
+            let may_be_contested = match record.decision {
                 Decision::Committed(commit) => commit.contest == ContestState::Uncontested,
                 decision => matches!(decision, Decision::Held(_)),
-            });
+            };
             if may_be_contested {
                 let reads = ReadSet { groups: vec![(Knowledge::default(), build_universal_reads().into())] };
                 watches.push(Watch { request_id, reads, position, kind: WatchKind::WithoutReads, committed_at: now });

@@ -7,7 +7,7 @@ use homestate_core::{
     view::ItemView,
 };
 
-use super::{Contested, Watches};
+use super::{Contested, Watches, lost_reads::would_count_as_lost};
 use crate::{
     Result, StoreTransaction,
     action::{
@@ -48,10 +48,10 @@ impl Watches {
                 None => *synced_position.insert(get_synced_position(transaction, device)?),
             };
             let position = find_awaited_position(transaction, &watch)?;
-            if position > synced_position {
+            if position > synced_position || would_count_as_lost(transaction, &watch)? {
                 if age_ms <= MAX_WAIT_MS || self.index.count_later_watches(id) <= MAX_WAITING_WATCHES as u64 {
                     self.retention.waiting_since = Some(now);
-                    if position <= transaction.get_knowledge()?.cursor.position {
+                    if (synced_position + 1..=transaction.get_knowledge()?.cursor.position).contains(&position) {
                         request_positions(transaction, position)?;
                     }
                     return transaction.end_local_transaction();

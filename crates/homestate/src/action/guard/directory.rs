@@ -65,7 +65,7 @@ impl GuardFile {
         Self::open(directory, holder)
     }
 
-    /// Call it before each write of a state or a count. The guard is found under either number, so no sync follows.
+    /// Call it before each write of a state or a count.
     pub fn increment_number(&mut self) -> io::Result<()> {
         let next_number = self.number.map_or(0, |number| number.saturating_add(1));
         let next_path = self.holder_directory.join(next_number.to_string());
@@ -79,6 +79,11 @@ impl GuardFile {
         }
         self.number = Some(next_number);
         Ok(())
+    }
+
+    /// Call it after each write of a state. A power loss could otherwise bring back the name that a backup has.
+    pub fn sync_number(&self) -> io::Result<()> {
+        platform::sync_directory(&self.holder_directory)
     }
 }
 

@@ -10,7 +10,7 @@ use homestate_core::escrow::{GuardState, HolderId};
 use super::{
     GuardWrite, RollbackGuard, check_sequence,
     directory::{GuardFile, build_holder_directory},
-    identity::FileIdentity,
+    identity::{FileIdentity, is_copy},
     slots::{Contents, Slot, has_download_count, read_contents, read_download_count, write_download_count, write_slot},
     submission_log,
 };
@@ -28,6 +28,36 @@ impl FileGuard {
     /// Keeps the guards in `directory`, which backups must exclude.
     pub fn new(directory: impl Into<PathBuf>) -> Self {
         Self { directory: Some(directory.into()) }
+    }
+
+    /// As [`RollbackGuard::load_state`], for a `holder` that has synchronized at the wall time `synced_at_ms`.
+    pub(super) fn load_original_state(
+        &self,
+        holder: HolderId,
+        directory: Option<&Path>,
+        synced_at_ms: Option<i64>,
+    ) -> io::Result<Option<GuardState>> {
+        let (path, directory) = (directory, encode_directory(directory)?);
+        let result = self.access_file(holder, false, |file, Contents { slot, is_damaged }| match slot {
+            Some(slot) if is_copy(file, slot.identity, synced_at_ms)? => Ok(None),
+            Some(slot) if slot.directory != directory => {
+                let owner = slot.directory.as_deref().map(decode_path);
+                let read_id = |path: &Path| read_path_id(path).ok();
+                let is_other_store = |owner: &Path| owner.exists() && read_id(owner) != path.and_then(read_id);
+                if is_damaged || owner.as_deref().is_none_or(is_other_store) {
+                    return Ok(None);
+                }
+                // The owner is gone, or is this directory behind a link or a bind mount, so this store is no copy.
+                write_state(file, Some(&slot), directory, slot.state.clone(), None).map(|()| Some(slot.state))
+            }
+            // The file of an earlier release gets its identity.
+            Some(slot) if !is_damaged && slot.identity.is_none() => {
+                write_state(file, Some(&slot), directory, slot.state.clone(), None).map(|()| Some(slot.state))
+            }
+            Some(slot) if !is_damaged => Ok(Some(slot.state)),
+            _ => Err(io::Error::new(io::ErrorKind::InvalidData, "the file is damaged or truncated")),
+        });
+        result.or_else(accept_missing_file)
     }
 
     fn get_directory(&self) -> io::Result<PathBuf> {
@@ -87,14 +117,14 @@ fn list_default_directories() -> impl Iterator<Item = PathBuf> {
 
 /// Durably stores the generation after `previous`. A new file gets both slots, so that a missing one is damage.
 fn write_state(
-    file: &mut GuardFile,
+    guard_file: &mut GuardFile,
     previous: Option<&Slot>,
     directory: Option<Vec<u8>>,
     state: GuardState,
     download_count: Option<u64>,
 ) -> io::Result<()> {
-    file.increment_number()?;
-    let (file, identity) = (&**file, Some(FileIdentity::read_from_file(file)?));
+    guard_file.increment_number()?;
+    let (file, identity) = (&**guard_file, Some(FileIdentity::read_from_file(guard_file)?));
     let mut slot = Slot { generation: previous.map_or(1, |slot| slot.generation + 1), directory, state, identity };
     write_slot(file, &slot)?;
     if previous.is_none() {
@@ -106,7 +136,8 @@ fn write_state(
         }
     }
     download_count.map_or(Ok(()), |count| write_download_count(file, count))?;
-    file.sync_data()
+    file.sync_data()?;
+    guard_file.sync_number()
 }
 
 fn encode_directory(directory: Option<&Path>) -> io::Result<Option<Vec<u8>>> {
@@ -119,31 +150,7 @@ fn accept_missing_file(error: io::Error) -> io::Result<Option<GuardState>> {
 
 impl RollbackGuard for FileGuard {
     fn load_state(&self, holder: HolderId, directory: Option<&Path>) -> io::Result<Option<GuardState>> {
-        let (path, directory) = (directory, encode_directory(directory)?);
-        let result = self.access_file(holder, false, |file, Contents { slot, is_damaged }| match slot {
-            Some(Slot { identity: Some(identity), .. })
-                if !identity.is_same_file(FileIdentity::read_from_file(file)?) =>
-            {
-                Ok(None)
-            }
-            Some(slot) if slot.directory != directory => {
-                let owner = slot.directory.as_deref().map(decode_path);
-                let read_id = |path: &Path| read_path_id(path).ok();
-                let is_other_store = |owner: &Path| owner.exists() && read_id(owner) != path.and_then(read_id);
-                if is_damaged || owner.as_deref().is_none_or(is_other_store) {
-                    return Ok(None);
-                }
-                // The owner is gone, or is this directory behind a link or a bind mount, so this store is no copy.
-                write_state(file, Some(&slot), directory, slot.state.clone(), None).map(|()| Some(slot.state))
-            }
-            // From now on a copy of an earlier release's file is detected.
-            Some(slot) if !is_damaged && slot.identity.is_none() => {
-                write_state(file, Some(&slot), directory, slot.state.clone(), None).map(|()| Some(slot.state))
-            }
-            Some(slot) if !is_damaged => Ok(Some(slot.state)),
-            _ => Err(io::Error::new(io::ErrorKind::InvalidData, "the file is damaged or truncated")),
-        });
-        result.or_else(accept_missing_file)
+        self.load_original_state(holder, directory, None)
     }
 
     fn inspect_state(&self, holder: HolderId) -> io::Result<Option<GuardState>> {

@@ -4,12 +4,34 @@ use std::{
     fs::{File, Metadata},
     io,
     path::Path,
-    time::SystemTime,
+    time::{Duration, SystemTime},
 };
 
 use serde::{Deserialize, Serialize};
 
 use crate::platform::{IS_BIRTH_TIME_IMMUTABLE, get_birth_time, read_file_id, read_path_id};
+
+/// The longest time that the copying of a guard is assumed to take.
+const MAX_COPY_DURATION: Duration = Duration::from_secs(1);
+/// Covers the difference between the clock of the file system and the estimate of a sync's time.
+const CLOCK_MARGIN: Duration = Duration::from_millis(500);
+
+/// Reports whether `file` is a copy of the guard that had the `recorded` identity.
+///
+/// Releases before 0.4.0 recorded none. A copy of their guard was created after its last modification, if it preserves that
+/// time. Otherwise it has not been modified since, and was created after its holder's sync at the wall time `synced_at_ms`.
+pub(super) fn is_copy(file: &File, recorded: Option<FileIdentity>, synced_at_ms: Option<i64>) -> io::Result<bool> {
+    if let Some(recorded) = recorded {
+        return Ok(!recorded.is_same_file(FileIdentity::read_from_file(file)?));
+    }
+    let metadata = file.metadata()?;
+    let Some(created_at) = get_birth_time(&metadata) else { return Ok(false) };
+    let Ok(use_duration) = metadata.modified()?.duration_since(created_at) else { return Ok(true) };
+    let synced_at =
+        synced_at_ms.and_then(|ms| SystemTime::UNIX_EPOCH.checked_add(Duration::from_millis(ms.try_into().ok()?)));
+    let creation_delay = synced_at.and_then(|synced_at| created_at.duration_since(synced_at).ok());
+    Ok(use_duration < MAX_COPY_DURATION && creation_delay > Some(CLOCK_MARGIN))
+}
 
 /// What a copy of a file does not preserve. It omits the change time, which `chown` and SELinux labels alter, and the
 /// device number, which a reboot may alter.

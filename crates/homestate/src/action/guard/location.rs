@@ -62,13 +62,24 @@ impl<'a> Candidates<'a> {
         Ok(Self { configured, recorded, locations })
     }
 
-    /// Returns the most advanced guard of `holder`, whose store has counted `sequence` changes.
-    pub fn find_guard(&self, store: &Store, holder: HolderId, sequence: u64) -> io::Result<Search> {
+    /// Returns the most advanced guard of `holder`, whose store has counted `sequence` changes, and has synchronized at the
+    /// wall time `synced_at_ms`.
+    pub fn find_guard(
+        &self,
+        store: &Store,
+        holder: HolderId,
+        sequence: u64,
+        synced_at_ms: Option<i64>,
+    ) -> io::Result<Search> {
         let (mut found, mut remains) = (Vec::new(), Vec::new());
         let (mut is_damaged, mut first_error) = (false, None);
         for (index, location) in self.locations.iter().enumerate() {
             let inspect_state = || location.with_guard(self.configured, |guard| guard.inspect_state(holder));
-            match location.with_guard(self.configured, |guard| guard.load_state(holder, store.get_directory())) {
+            let result = match &location.0 {
+                Some(path) => FileGuard::new(path).load_original_state(holder, store.get_directory(), synced_at_ms),
+                None => self.configured.load_state(holder, store.get_directory()),
+            };
+            match result {
                 Ok(Some(state)) => found.push((location, state)),
                 Ok(None) => remains.extend(inspect_state()?),
                 // At most one update is unreadable. A store that is ahead of the rest has that update.

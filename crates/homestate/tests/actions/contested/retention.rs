@@ -177,3 +177,27 @@ fn restored_store_does_not_take_an_ended_watch_for_a_lost_one() {
     (0..2).for_each(|_| world.sync_all());
     assert!(!world.get_status(LAPTOP, "trip").contested);
 }
+
+#[test]
+fn watch_that_ends_before_a_restored_store_has_synchronized_again_does_not_count_as_lost() {
+    let mut world = World::create();
+    let backup = world.take_backup(LAPTOP);
+    assert_committed(&world.submit_and_sync(LAPTOP, Action::new("lost", "timer")));
+    world.reopen_device(LAPTOP, Some(&backup));
+    world.sync(LAPTOP);
+    // After a week this watch asks every device for its position.
+    let reads = vec![world.get_store(PHONE).get("menu").unwrap().token];
+    assert_committed(&world.submit(PHONE, Action { reads, ..Action::new("dinner", "timer") }));
+    world.get_store(PHONE).put("note/unrelated", "concurrent").unwrap();
+    let action = build_reading_action(&world, "trip", "timer", "rule/");
+    assert_committed(&world.submit(LAPTOP, action));
+    world.sync_peers(LAPTOP, PHONE);
+    world.sync(PHONE);
+    world.advance_time(8 * DAY_MS);
+    [PHONE, WATCH, PHONE, WATCH, PHONE].into_iter().for_each(|index| world.sync(index));
+    world.sync_peers(LAPTOP, PHONE);
+    world.sync(LAPTOP);
+    assert_eq!(list_causes(&mut world, ["trip"]), [None]);
+    pass_days(&mut world, 1, &[LAPTOP]);
+    assert_eq!(Submitter::Local.count_watches(&mut world), 0);
+}

@@ -153,6 +153,30 @@ fn a_leaf_saves_again_the_idempotency_key_of_a_lost_commit() {
 }
 
 #[test]
+fn a_leaf_saves_again_the_idempotency_key_of_a_commit_that_it_first_saw_as_failed() {
+    let mut world = create_world();
+    let backup = world.log.clone();
+    world.submit(WATCH, Action { executor: Executor::None, ..build_keyed_booking("first", "trip") });
+    world.open_link(WATCH);
+    world.step_device(WATCH, Vec::new());
+    world.run_rounds();
+    world.disconnect(WATCH);
+    world.sync(LAPTOP);
+    let name = format!("{}:first", get_device_id(WATCH));
+    world.get_store(LAPTOP).report_outcome(&name, Outcome::Succeeded.into()).unwrap();
+    world.send_request(contract::Request::Report { request_id: name, report: Outcome::Failed.into() }).unwrap();
+    world.sync(WATCH);
+    assert_eq!(world.get_status(WATCH, "first").outcome, Some(Outcome::Failed));
+    [LAPTOP, WATCH].into_iter().for_each(|index| world.sync(index));
+    assert_eq!(world.get_status(WATCH, "first").outcome, Some(Outcome::Succeeded));
+
+    world.restore_snapshot(backup);
+    world.change_membership(membership::Request::RemoveDevice { device: get_device_id(LAPTOP) });
+    [PHONE, WATCH, WATCH, PHONE].into_iter().for_each(|index| world.sync(index));
+    assert_refused(&world.submit_and_sync(PHONE, build_keyed_booking("second", "trip")), Reason::Duplicate);
+}
+
+#[test]
 fn a_leaf_saves_again_the_idempotency_keys_of_a_lost_group() {
     let mut world = create_world();
     let (backup, keys) = (world.log.clone(), ["flight", "hotel"]);

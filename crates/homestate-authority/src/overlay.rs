@@ -449,6 +449,10 @@ impl ItemView for Overlay<'_> {
         self.apply_round_writes(item)
     }
 
+    fn has_all_writes_after(&mut self, position: Position) -> Result<bool> {
+        self.log.has_all_writes_after(position)
+    }
+
     fn find_write_origin(&mut self, position: Position) -> Result<Option<(DeviceId, i64)>> {
         if position <= self.committed_head.position {
             return self.log.find_write_origin(position);
@@ -513,6 +517,10 @@ impl ItemView for Overlay<'_> {
 impl Transaction for Overlay<'_> {
     fn set_author(&mut self, device: DeviceId) {
         self.device = device;
+    }
+
+    fn add_delete_marker(&mut self, key: &str) -> Result<()> {
+        self.add_marker(key.to_owned(), None).map(drop)
     }
 
     fn retire_versions(&mut self, versions: Vec<(String, Version)>) -> Result<()> {

@@ -91,7 +91,14 @@ impl SummaryScheduler {
             last_mark_ms = now_ms;
         }
         self.last_mark_ms = Some(last_mark_ms);
-        self.pass = self.pass.take().or(marks.due_position.map(SummaryPass::new));
+        if let Some(position) = marks.due_position.filter(|_| self.pass.is_none()) {
+            let kept_actions = match homestate_core::contract::list_related_actions(overlay) {
+                Err(error @ Error::Storage(_)) => return Err(error),
+                // An item that does not decode would fail each round.
+                result => result.unwrap_or_default(),
+            };
+            self.pass = Some(SummaryPass::new(position, &kept_actions)?);
+        }
         Ok(())
     }
 

@@ -106,6 +106,10 @@ impl ItemView for MemoryLog {
         Ok(self.actors.get(&actor).map_or(0, |entry| entry.sequence))
     }
 
+    fn has_all_writes_after(&mut self, position: Position) -> Result<bool> {
+        Ok(self.compaction_horizon <= position)
+    }
+
     fn get_item(&mut self, key: &str) -> Result<Item> {
         Ok(Item::new(key, self.items.get(key).cloned().unwrap_or_default()))
     }

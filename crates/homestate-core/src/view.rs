@@ -81,6 +81,11 @@ pub trait ItemView {
         visit: &mut dyn FnMut(&str, Version, Option<Position>),
     ) -> Result<()>;
 
+    /// Returns `true` only if [`Self::scan_changes`] omits no superseded write after `position`.
+    fn has_all_writes_after(&mut self, _position: Position) -> Result<bool> {
+        Ok(false)
+    }
+
     /// Returns the device and the timestamp of the write at `position`, if the view can read them without a lookup of its key.
     fn find_write_origin(&mut self, _position: Position) -> Result<Option<(DeviceId, i64)>> {
         Ok(None)

@@ -3,6 +3,7 @@
 use super::{
     ActionId, Cause, Commit, Consistency, Executor, KindPolicy, Policy, Reason, Relations, Spend, Submission,
     build_removal_cause,
+    hidden_changes::find_hidden_changes,
     relations::{Readiness, RelatedWrites, check_dependencies, find_failed_relation},
     success_writes::list_success_writes,
 };
@@ -250,7 +251,8 @@ pub(super) fn recheck_commit(
     }
     let mut related = RelatedWrites::load(view, id.device, relations)?;
     related.own.extend(commit.get_write_versions());
-    check_reads_and_grant(view, &policy, reads, &related)
+    // The commit has checked what the dependencies' writes had superseded.
+    check_reads_and_grant(view, &policy, reads, &related, (id.device, &[]))
 }
 
 pub(super) fn build_expiry_cause() -> Cause {
@@ -264,8 +266,9 @@ pub(super) fn find_changed_state(
     submission: &Submission,
     submitter: DeviceId,
 ) -> Result<Option<Cause>> {
-    let related = RelatedWrites::load(view, submitter, &submission.extension.relations)?;
-    check_reads_and_grant(view, policy, &submission.reads, &related)
+    let relations = &submission.extension.relations;
+    let related = RelatedWrites::load(view, submitter, relations)?;
+    check_reads_and_grant(view, policy, &submission.reads, &related, (submitter, &relations.depends_on))
 }
 
 /// A dependency that has deleted the grant has revoked it.
@@ -274,9 +277,13 @@ fn check_reads_and_grant(
     policy: &KindPolicy,
     reads: &ReadSet,
     related: &RelatedWrites,
+    dependencies: (DeviceId, &[String]),
 ) -> Result<Option<Cause>> {
     let ignored = related.list_versions();
-    let stale_keys = reads.find_changes(view, &ignored)?;
+    let mut stale_keys = reads.find_changes(view, &ignored)?;
+    if stale_keys.is_empty() {
+        stale_keys.extend(find_hidden_changes(view, reads, dependencies, &ignored)?.into_iter().map(|key| (key, None)));
+    }
     if !stale_keys.is_empty() {
         return Cause::for_changes(view, Reason::StaleRead, stale_keys, &ignored).map(Some);
     }

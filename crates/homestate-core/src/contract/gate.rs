@@ -29,6 +29,7 @@ use crate::{
         idempotency::{build_idempotency_key, find_duplicate, take_idempotency_key},
         policy::{POLICY_KEY, get_kind_policy},
         record::{apply_submitted_writes, get_record_or_hold, insert_record},
+        replacements::Replacements,
         trail::{Trail, TrailHeader},
     },
     request::Context,
@@ -339,7 +340,7 @@ impl<'a> Evaluation<'a> {
 
     /// Makes every write of a commit except its record.
     pub fn apply_commit(
-        &self,
+        &mut self,
         context: &mut Context<'_>,
         charge: Option<Charge>,
         position: Position,
@@ -363,11 +364,14 @@ impl<'a> Evaluation<'a> {
             RelatedWrites::load(context.transaction, id.device, relations)?
                 .extend_bases(context.transaction, &mut writes)?;
         }
+        let replacements = Replacements::collect(context.transaction, &writes)?;
+        let writes = apply_submitted_writes(context.transaction, submission.cursor, writes)?;
+        self.record.details.replacements = replacements.for_versions(writes);
         Ok(Box::new(Commit {
             class: Consistency::Gated,
             executor: submission.executor,
             process: attempt.process.filter(|_| submission.executor == Executor::Device),
-            writes: apply_submitted_writes(context.transaction, submission.cursor, writes)?,
+            writes,
             charge,
             contest: ContestState::for_reads(&submission.reads),
             ..Commit::default()

@@ -15,6 +15,7 @@ use crate::{
     escrow,
     model::{
         record::{apply_writes, insert_record},
+        replacements::Replacements,
         trail::{Trail, TrailHeader},
     },
     token::Read,
@@ -191,9 +192,18 @@ pub fn commit_locally(
     let (id, mut writes) = (ActionId::new(&submission.request_id, context.principal.device), submission.writes.clone());
     RelatedWrites::load(transaction, id.device, &submission.extension.relations)?
         .extend_bases(transaction, &mut writes)?;
+    let replacements = Replacements::collect(transaction, &writes)?;
     commit.writes = apply_writes(transaction, writes)?;
+    let details = RecordDetails { replacements: replacements.for_versions(commit.writes), ..RecordDetails::default() };
     store_success_writes(transaction, &id, submission)?;
-    record_locally(transaction, context.principal, submission, Decision::Committed(Box::new(commit)), [wall_ms; 2])
+    insert_local_record(
+        transaction,
+        context.principal,
+        submission,
+        Decision::Committed(Box::new(commit)),
+        details,
+        [wall_ms; 2],
+    )
 }
 
 /// Records the device's own decision on an action that has no record and was never sent.
@@ -202,6 +212,17 @@ pub fn record_locally(
     principal: &Principal,
     submission: &Submission,
     decision: Decision,
+    times_ms: [i64; 2],
+) -> Result<ActionRecord> {
+    insert_local_record(transaction, principal, submission, decision, RecordDetails::default(), times_ms)
+}
+
+fn insert_local_record(
+    transaction: &mut dyn Transaction,
+    principal: &Principal,
+    submission: &Submission,
+    decision: Decision,
+    details: RecordDetails,
     [submitted_at_ms, decided_at_ms]: [i64; 2],
 ) -> Result<ActionRecord> {
     let position = transaction.get_knowledge()?.cursor.position;
@@ -211,7 +232,7 @@ pub fn record_locally(
         ..TrailHeader::new(submission, &principal.member, submitted_at_ms)
     };
     let trail = Trail::new(header, submission, Some(&get_kind_policy(transaction, &kind)?.unwrap_or_default()), false)?;
-    let details = RecordDetails { trail: Some(trail), ..RecordDetails::default() };
+    let details = RecordDetails { trail: Some(trail), ..details };
     let mut record = ActionRecord { content_hash, kind, position, decided_at_ms: None, decision, details };
     clear_refusal(transaction, &submission.reads, &mut record)?;
     let id = ActionId::new(&submission.request_id, principal.device);

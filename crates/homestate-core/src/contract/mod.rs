@@ -10,6 +10,7 @@ mod copies;
 mod erasure;
 mod gate;
 mod group;
+mod hidden_changes;
 mod hold;
 mod listing;
 mod local;
@@ -43,6 +44,7 @@ pub use self::{
     erasure::{ERASED_READ_DETAIL, ErasedRange, check_erasure_permission, find_erasure_cause, is_in_deleted_scope},
     gate::has_outdated_executor,
     group::build_group_failure,
+    hidden_changes::list_related_actions,
     hold::{
         HoldIndex, MAX_HELD_ACTIONS, MAX_HELD_PER_MEMBER, SCHEDULE_MARKER_KEY, build_full_approvals_cause,
         build_full_schedules_cause, build_missing_content_cause, count_free_approval_slots, count_free_hold_slots,

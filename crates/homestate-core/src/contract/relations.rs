@@ -24,7 +24,7 @@ use crate::{
     view::{ItemView, Transaction},
 };
 
-const RELATIONS_PREFIX: &str = SystemKey::Relations.get_prefix();
+pub(super) const RELATIONS_PREFIX: &str = SystemKey::Relations.get_prefix();
 
 impl system::SystemValue for Relations {}
 

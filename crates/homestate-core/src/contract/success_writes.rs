@@ -15,7 +15,7 @@ use crate::{
     Cursor, DeviceId, Result,
     delegation::Delegation,
     item::PreparedWrite,
-    model::record::apply_submitted_writes,
+    model::{record::apply_submitted_writes, replacements::Replacements},
     request::Context,
     system::{self, SystemKey},
     view::{ItemView, Transaction},
@@ -87,12 +87,15 @@ impl SuccessWrites {
                 let writes = self.writes.iter().map(|write| (write.key.as_str(), write.value.as_deref()));
                 delegation.declare_for_writes(transaction, writes)?;
             }
+            let replacements = Replacements::collect(transaction, &self.writes)?;
             let versions = apply_submitted_writes(transaction, self.cursor, self.writes)?;
-            overwrites
-                .store(transaction)
-                .map(|()| versions.map_or(Vec::new(), |(last, count)| last.list_through(count)))
+            overwrites.store(transaction)?;
+            Ok((
+                versions.map_or(Vec::new(), |(last, count)| last.list_through(count)),
+                replacements.for_versions(versions),
+            ))
         };
-        WriteId::for_success(&id.request_id).save_once(transaction, id.device, save).map(drop)
+        WriteId::for_success(&id.request_id).save_with_replacements(transaction, id.device, save).map(drop)
     }
 }
 

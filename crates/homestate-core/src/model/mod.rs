@@ -23,6 +23,7 @@ mod overwrites;
 pub(crate) mod policy;
 pub(crate) mod predecessors;
 pub(crate) mod record;
+pub(crate) mod replacements;
 pub(crate) mod status;
 pub(crate) mod summary;
 mod timestamp;

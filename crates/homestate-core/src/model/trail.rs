@@ -9,7 +9,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::{Author, JsonText, KindPolicy, Submission};
+use super::{
+    Author, JsonText, KindPolicy, Submission,
+    replacements::{Replacements, deserialize_trailer},
+};
 use crate::{
     ActorId, Knowledge, Result, Version,
     delegation::Delegation,
@@ -31,6 +34,9 @@ pub struct RecordDetails {
     pub contesting_writes: Box<[(String, Author)]>,
     /// The values that [`super::Commit::writes`] had before a restore. Those writes may return beside the current ones.
     pub earlier_writes: BTreeSet<(Version, u32)>,
+    /// Of [`super::Commit::writes`].
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_trailer")]
+    pub replacements: Option<Box<Replacements>>,
 }
 
 impl RecordDetails {
@@ -39,7 +45,12 @@ impl RecordDetails {
         self.earlier_writes.extend(other.earlier_writes);
         let has_writes = !self.contesting_writes.is_empty();
         let contesting_writes = if has_writes { self.contesting_writes } else { other.contesting_writes };
-        Self { trail: self.trail.or(other.trail), contesting_writes, earlier_writes: self.earlier_writes }
+        Self {
+            trail: self.trail.or(other.trail),
+            contesting_writes,
+            earlier_writes: self.earlier_writes,
+            replacements: self.replacements.or(other.replacements),
+        }
     }
 
     /// Removes the keys and prefixes that `is_erased` accepts, and with `erases_payload` the payload.

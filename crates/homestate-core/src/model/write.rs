@@ -10,6 +10,7 @@ use super::{
     action::{compute_hash, validate_name},
     content_hash::{SHORT_HASH_BYTES, has_origin_tag, shorten_hash},
     is_same_content,
+    replacements::{Replacements, deserialize_trailer},
     summary::{
         parse_key_hash,
         receipts::{find_service_receipts, find_summarized_receipt, list_changed_receipts, mark_receipts_dropped},
@@ -36,6 +37,9 @@ pub struct WriteId {
 pub(crate) struct Receipt {
     pub content_hash: ContentHash,
     pub versions: Vec<Version>,
+    /// Only for `writes_on_success`.
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_trailer")]
+    pub replacements: Option<Box<Replacements>>,
 }
 
 impl system::SystemValue for Receipt {}
@@ -79,7 +83,7 @@ impl WriteId {
 
     /// Makes [`Self::save_once`] save this transaction again.
     pub(crate) fn delete_receipt(&self, transaction: &mut dyn Transaction, device: DeviceId) -> Result<()> {
-        let key = build_receipt_key(&ActionId::new(&self.request_id, device))?;
+        let key = self.build_receipt_key(device)?;
         if transaction.get_item(&key)?.is_absent() { Ok(()) } else { system::delete_value(transaction, &key) }
     }
 
@@ -90,16 +94,40 @@ impl WriteId {
         device: DeviceId,
         save: impl FnOnce(&mut T) -> Result<Vec<Version>, E>,
     ) -> Result<Vec<Version>, E> {
+        self.save_with_replacements(transaction, device, |transaction| Ok((save(transaction)?, None)))
+    }
+
+    /// As [`Self::save_once`], for a `save` that also returns what its writes have superseded.
+    pub(crate) fn save_with_replacements<T: Transaction + ?Sized, E: From<Error>>(
+        &self,
+        transaction: &mut T,
+        device: DeviceId,
+        save: impl FnOnce(&mut T) -> Result<(Vec<Version>, Option<Box<Replacements>>), E>,
+    ) -> Result<Vec<Version>, E> {
         if let Some(versions) = self.find_versions(transaction, device)? {
             return Ok(versions);
         }
-        let receipt = Receipt { content_hash: self.content_hash, versions: save(transaction)? };
-        system::write_value(transaction, &build_receipt_key(&ActionId::new(&self.request_id, device))?, &receipt)?;
+        let (versions, replacements) = save(transaction)?;
+        let receipt = Receipt { content_hash: self.content_hash, versions, replacements };
+        system::write_value(transaction, &self.build_receipt_key(device)?, &receipt)?;
         Ok(receipt.versions)
     }
 
     /// Returns the versions of this transaction if `device` has saved it. Fails if its request id has other content.
     pub fn find_versions(&self, view: &mut (impl ItemView + ?Sized), device: DeviceId) -> Result<Option<Vec<Version>>> {
+        Ok(self.find_receipt(view, device)?.map(|receipt| receipt.versions))
+    }
+
+    pub(crate) fn build_receipt_key(&self, device: DeviceId) -> Result<String> {
+        build_receipt_key(&ActionId::new(&self.request_id, device))
+    }
+
+    /// As [`Self::find_versions`].
+    pub(crate) fn find_receipt(
+        &self,
+        view: &mut (impl ItemView + ?Sized),
+        device: DeviceId,
+    ) -> Result<Option<Receipt>> {
         let id = ActionId::new(&self.request_id, device);
         let key = build_receipt_key(&id)?;
         let known = match system::read_first_value::<Receipt>(view, &key)? {
@@ -108,7 +136,7 @@ impl WriteId {
         };
         let Some(receipt) = known else { return Ok(None) };
         id.check_content(&receipt.content_hash, &self.content_hash)?;
-        Ok(Some(receipt.versions))
+        Ok(Some(receipt))
     }
 }
 

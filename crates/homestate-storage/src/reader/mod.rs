@@ -211,6 +211,10 @@ impl ItemView for HouseholdReader<'_> {
         self.sign_in.as_deref()
     }
 
+    fn has_all_writes_after(&mut self, position: Position) -> homestate_core::Result<bool> {
+        Ok(self.get_compaction_horizon()? <= position)
+    }
+
     fn get_household(&self) -> HouseholdId {
         self.handle.get_id()
     }

@@ -18,6 +18,7 @@ mod groups;
 mod guard_damage;
 mod guard_failures;
 mod held;
+mod hidden_changes;
 mod inherited_actions;
 mod ledger;
 mod missing_guards;

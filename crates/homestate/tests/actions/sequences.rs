@@ -310,3 +310,25 @@ fn dependent_waits_for_success_writes_that_a_full_round_has_postponed() {
     world.sync(WATCH);
     assert_eq!(get_values(&world, WATCH, "trip"), ["paid"]);
 }
+
+#[test]
+fn forbidden_success_write_that_the_cloud_applies_is_a_conflict() {
+    for previous_value in [None, Some("denied")] {
+        let mut world = World::create();
+        previous_value.iter().for_each(|value| _ = world.get_store(WATCH).put("rule/wire", value).unwrap());
+        world.sync_all();
+        let policy = r#"{"kinds": {"wire": {"grant": "rule/wire"}}, "writers": {"rule/": {"roles": ["owner"]}}}"#;
+        world.send_request(Request::SetPolicy(serde_json::from_str(policy).unwrap())).unwrap();
+        world.effect_outcome = Some(Outcome::Unknown);
+        let writes_on_success = build_writes("rule/wire", "allowed");
+        world.submit_and_sync(
+            WATCH,
+            Action { executor: Executor::Device, writes_on_success, ..Action::new("ask", "timer") },
+        );
+        world.send_request(Request::Report { request_id: "ask".into(), report: Outcome::Succeeded.into() }).unwrap();
+        world.sync_all();
+        assert!(world.get_store(LAPTOP).get("rule/wire").unwrap().item.is_conflict());
+        assert_eq!(get_values(&world, LAPTOP, "rule/wire").len(), 1 + usize::from(previous_value.is_some()));
+        assert_refused(&world.submit_and_sync(WATCH, Action::new("wire", "wire")), Reason::NoGrant);
+    }
+}

@@ -1,6 +1,6 @@
 //! Replaces the duplicate records up to a position by their summaries, in steps of bounded size.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
     ActionHash, Summary, get_summarized_record, is_settled, merge_summary, parse_key_hash,
@@ -12,7 +12,9 @@ use crate::{
     item::Item,
     leaf::read_leaves,
     membership::list_removed_devices,
-    model::{ACTION_PREFIX, ActionId, idempotency::IDEMPOTENCY_PREFIX, record::decode_entry, write::RECEIPT_PREFIX},
+    model::{
+        ACTION_PREFIX, ActionId, WriteId, idempotency::IDEMPOTENCY_PREFIX, record::decode_entry, write::RECEIPT_PREFIX,
+    },
     system,
     view::{ItemView, Transaction},
 };
@@ -36,13 +38,23 @@ const PHASES: [(&str, Summarize); 4] = [
 pub struct SummaryPass {
     /// An item is old if no live version follows this position.
     pub position: Position,
+    /// Of the items that stay whatever their age.
+    kept_keys: BTreeSet<String>,
     phase_index: usize,
     after_key: Option<String>,
 }
 
 impl SummaryPass {
-    pub fn new(position: Position) -> Self {
-        Self { position, phase_index: 0, after_key: None }
+    /// The pass leaves the records of `kept_actions`, and the receipts of their `writes_on_success`.
+    pub fn new(position: Position, kept_actions: &BTreeSet<ActionId>) -> Result<Self> {
+        let mut kept_keys = BTreeSet::new();
+        for id in kept_actions {
+            kept_keys.extend([
+                id.build_key(ACTION_PREFIX),
+                WriteId::for_success(&id.request_id).build_receipt_key(id.device)?,
+            ]);
+        }
+        Ok(Self { position, kept_keys, phase_index: 0, after_key: None })
     }
 
     pub fn is_finished(&self) -> bool {
@@ -62,7 +74,9 @@ impl SummaryPass {
         }
         let mut leaf_entries = BTreeMap::<DeviceId, Vec<Entry>>::new();
         for item in items {
-            if item.versions.iter().any(|live| live.position > Some(self.position)) {
+            if item.versions.iter().any(|live| live.position > Some(self.position))
+                || self.kept_keys.contains(&item.key)
+            {
                 continue;
             }
             match summarize(transaction, &item) {

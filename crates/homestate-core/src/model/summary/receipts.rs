@@ -29,7 +29,7 @@ impl Summary {
 
     fn into_receipt(self) -> Option<(Receipt, ReceiptKind)> {
         let Self::Receipt { content_hash, last, count, kind } = self else { return None };
-        Some((Receipt { content_hash, versions: last.list_through(count) }, kind))
+        Some((Receipt { content_hash, versions: last.list_through(count), replacements: None }, kind))
     }
 }
 

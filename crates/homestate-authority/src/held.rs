@@ -144,9 +144,8 @@ impl Evaluator<'_> {
         }
     }
 
-    /// Evaluates the deferred requests and the due held actions, if the round may have ended a cause. Returns
-    /// whether that wrote anything.
-    pub fn resume_held_actions(&mut self, sessions: &mut [&mut Session], is_timer_due: bool) -> Result<bool> {
+    /// Evaluates the deferred requests and the due held actions, if the round may have ended a cause.
+    pub fn resume_held_actions(&mut self, sessions: &mut [&mut Session], is_timer_due: bool) -> Result<()> {
         let (held, write_count) = (&self.household.held, self.overlay.get_write_count());
         // A decision alone holds no action, but may make room for one.
         let has_holds = !held.is_index_empty || !held.deferred.is_empty();
@@ -171,9 +170,8 @@ impl Evaluator<'_> {
                 session.unconfirmed_replies.push(reply);
             }
         }
-        let has_written = self.overlay.get_write_count() > write_count;
-        self.household.watches.is_current &= !has_written;
-        Ok(has_written)
+        self.household.watches.is_current &= self.overlay.get_write_count() == write_count;
+        Ok(())
     }
 
     fn resume_deferred_requests(&mut self) -> Result<()> {

@@ -297,18 +297,14 @@ impl Authority {
         let mut sessions: Vec<_> = self.sessions.values_mut().map(Box::as_mut).collect();
         sessions.sort_by_cached_key(|session| session.inbox.iter().map(Message::get_bulk_bytes).sum::<usize>());
         evaluator.update_activations(&mut sessions, self.store_idle_timeout_ms)?;
-        let mut has_device_input = false;
         let takes_input = !std::mem::take(&mut evaluator.household.held.needs_own_round);
         let has_input = |session: &Session| takes_input && !session.inbox.is_empty() && !session.is_withheld(progress);
         for session in sessions.iter_mut().filter(|session| has_input(session)) {
             evaluator.evaluate_inbox(session)?;
             evaluator.household.watches.is_current &= session.principal.has_store();
-            has_device_input |= session.principal.device != DeviceId::CLOUD;
         }
-        has_device_input |= evaluator.resume_held_actions(&mut sessions, is_timer_due)?;
-        if has_device_input {
-            evaluator.mark_contested_actions()?;
-        }
+        evaluator.resume_held_actions(&mut sessions, is_timer_due)?;
+        evaluator.mark_contested_actions()?;
         evaluator.clean_up_watches()?;
         sessions.iter_mut().try_for_each(|session| evaluator.close_removed_session(session))?;
         // A removal or an override in this round deactivates stores.

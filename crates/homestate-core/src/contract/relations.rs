@@ -168,7 +168,7 @@ impl RelatedWrites {
                 let id = ActionId::new(request_id, submitter);
                 let Some(record) = get_record(view, &id)? else { continue };
                 let Some(commit) = record.get_commit() else { continue };
-                let all_writes = commit.writes.iter().chain(&record.details.earlier_writes);
+                let all_writes = commit.writes.iter().chain(&record.details.earlier_writes.0);
                 versions.extend(all_writes.flat_map(|(last, count)| last.list_through(*count)));
                 if commit.outcome == Some(Outcome::Succeeded) {
                     versions

@@ -33,16 +33,26 @@ pub struct RecordDetails {
     /// The keys whose writes have contested the commit.
     pub contesting_writes: Box<[(String, Author)]>,
     /// The values that [`super::Commit::writes`] had before a restore. Those writes may return beside the current ones.
-    pub earlier_writes: BTreeSet<(Version, u32)>,
+    pub earlier_writes: WriteRanges,
     /// Of [`super::Commit::writes`].
     #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_trailer")]
     pub replacements: Option<Box<Replacements>>,
 }
 
+/// Each is a last version and a count, in order. A slice takes less of every record and reply than a set.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct WriteRanges(pub Box<[(Version, u32)]>);
+
+impl Extend<(Version, u32)> for WriteRanges {
+    fn extend<I: IntoIterator<Item = (Version, u32)>>(&mut self, ranges: I) {
+        self.0 = BTreeSet::from_iter(self.0.iter().copied().chain(ranges)).into_iter().collect();
+    }
+}
+
 impl RecordDetails {
     /// Takes from `other` what this lacks.
     pub(super) fn merge(mut self, other: Self) -> Self {
-        self.earlier_writes.extend(other.earlier_writes);
+        self.earlier_writes.extend(other.earlier_writes.0);
         let has_writes = !self.contesting_writes.is_empty();
         let contesting_writes = if has_writes { self.contesting_writes } else { other.contesting_writes };
         Self {

@@ -1,12 +1,14 @@
 //! Drops superseded writes and merges small records, a bounded step at a time.
 //!
-//! A pass takes one snapshot of the live positions, which stays valid because a superseded write
-//! never becomes live, and then walks the log once. It reads the key column of every record, and
-//! rewrites only those that are small or hold enough superseded bytes.
+//! A pass takes one snapshot of the live positions, and then walks the log once. It reads the key column of every record,
+//! and rewrites only those that are small or hold enough superseded bytes.
+//!
+//! Appends keep the snapshot valid, because a superseded write never becomes live. Every other change of the log (a rewind, a
+//! catch-up, a leaf's reload or unsubscription) rewrites the index, and the pass then starts again.
 
-use std::ops::ControlFlow;
+use std::{ops::ControlFlow, sync::atomic::Ordering};
 
-use homestate_core::{Cursor, Position, log::LogSource, view::ItemView};
+use homestate_core::{Position, log::LogSource};
 use roaring::RoaringTreemap;
 
 use super::{
@@ -26,8 +28,9 @@ const SUPERSEDED_SHARE_DIVISOR: usize = 16;
 #[derive(Debug)]
 pub(super) struct CompactionPass {
     live_positions: RoaringTreemap,
-    /// The head when `live_positions` was read.
-    end: Cursor,
+    /// The head and the store's count when `live_positions` was read.
+    end: Position,
+    index_rewrite_count: u64,
     /// The records through this position are done.
     position: Position,
     /// The store's count at the start. It is subtracted only at the end, so that a pass which its
@@ -75,19 +78,27 @@ pub(super) fn start_compaction(transaction: &mut StoreTransaction<'_>, is_exhaus
         crate::partial_messages::discard_all_parts(transaction)?;
         super::search::discard_indexes(transaction.store)?;
     }
-    let (end, reclaimable_bytes) = (transaction.state.head, transaction.state.reclaimable_bytes);
+    let (end, reclaimable_bytes) = (transaction.state.head.position, transaction.state.reclaimable_bytes);
     let started_at_ms = transaction.store.get_clock().get_wall_time_ms();
-    Ok(CompactionPass { live_positions, end, position: 0, reclaimable_bytes, is_exhaustive, started_at_ms })
+    let index_rewrite_count = transaction.store.index_rewrite_count.load(Ordering::SeqCst);
+    Ok(CompactionPass {
+        live_positions,
+        end,
+        index_rewrite_count,
+        position: 0,
+        reclaimable_bytes,
+        is_exhaustive,
+        started_at_ms,
+    })
 }
 
 /// Runs one step of `pass`, and returns whether the pass is complete.
 pub(super) fn continue_compaction(transaction: &mut StoreTransaction<'_>, pass: &mut CompactionPass) -> Result<bool> {
-    // A rewind has given the snapshot's positions to other writes.
-    if !transaction.contains_cursor(pass.end)? {
-        return Ok(true);
+    if pass.index_rewrite_count != transaction.store.index_rewrite_count.load(Ordering::SeqCst) {
+        *pass = start_compaction(transaction, pass.is_exhaustive)?;
     }
     let (mut plan, mut step_bytes) = (Vec::new(), 0);
-    records::scan_headers(transaction.connection, pass.position, pass.end.position, |record, value_bytes| {
+    records::scan_headers(transaction.connection, pass.position, pass.end, |record, value_bytes| {
         let needs_rewrite = pass.needs_rewrite(&record, value_bytes);
         plan.push((record.positions.get_last(), needs_rewrite));
         step_bytes += record.keys.get_encoded_bytes() + if needs_rewrite { value_bytes } else { 0 };

@@ -111,6 +111,8 @@ pub struct Store {
     snapshot_lock: RwLock<()>,
     writer: Mutex<Writer>,
     compaction: Mutex<Option<CompactionPass>>,
+    /// Each rewrite of the index invalidates a running [`CompactionPass`].
+    index_rewrite_count: AtomicU64,
     /// Readable without waiting for a lock.
     is_maintenance_due: AtomicBool,
     pub(crate) commits: CommitCounter,
@@ -212,6 +214,7 @@ impl Store {
             State { erased_at_ms: options.clock.get_wall_time_ms(), ..State::default() }.save(connection)?;
             if let Some(subscription) = &options.leaf {
                 documents::write_document(connection, leaf::DOCUMENT_NAME, &leaf::LeafState::new(subscription)?)?;
+                documents::write_document(connection, integrity::index_check::CHECKED_DOCUMENT, &())?;
             }
             documents::write_document(connection, documents::PRINCIPAL, &initialize(connection)?)
         })
@@ -236,6 +239,7 @@ impl Store {
             snapshot_lock: RwLock::new(()),
             writer: Mutex::new(Writer::new(connection, ItemCache::new(options.cache_kib as usize * 1024))?),
             compaction: Mutex::new(None),
+            index_rewrite_count: AtomicU64::new(0),
             is_maintenance_due: AtomicBool::new(true),
             commits: CommitCounter::default(),
             actions: ActionRuntime::new(options),
@@ -249,6 +253,7 @@ impl Store {
         };
         store.raise_format_version();
         if !store.is_repairing() {
+            store.check_migrated_leaf();
             store.upgrade_pending_rows();
             store.initialize_revocations();
             store.load_keyring();

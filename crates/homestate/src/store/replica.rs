@@ -1,6 +1,6 @@
 //! The store as the core's [`LogSource`] and [`Replica`], which a sync session drives.
 
-use std::ops::ControlFlow;
+use std::{ops::ControlFlow, sync::atomic::Ordering};
 
 use homestate_core as core;
 use homestate_core::{
@@ -452,6 +452,7 @@ pub(super) fn rewrite_keyed_index(
 ) -> Result<()> {
     transaction.flush_index()?;
     transaction.item_cache.clear();
+    transaction.store.index_rewrite_count.fetch_add(1, Ordering::SeqCst);
     let mut changed_keys = Vec::new();
     index::scan_rows(transaction.connection, &KeyRange::for_all_keys(), RowFilter::All, |key, row, is_conflict| {
         let mut changed_row = IndexRow { entries: smallvec::SmallVec::from_slice(&row.entries) };

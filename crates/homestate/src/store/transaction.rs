@@ -470,6 +470,7 @@ impl ItemView for StoreTransaction<'_> {
         selectors: &SelectorSet<'_>,
         visit: &mut dyn FnMut(&str, Version, Option<Position>),
     ) -> core::Result<()> {
+        self.store.check_log_is_complete()?;
         let visit_header = |header: &WriteHeader<'_>, position| {
             if header.operation != Operation::Retire {
                 visit(header.key, header.version, position);

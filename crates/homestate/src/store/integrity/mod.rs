@@ -5,7 +5,7 @@
 //! | One bit of a page | the [`vfs`], at each read | corrected in memory at once, and on disk by the next sync |
 //! | More of a page | the same | a rebuild |
 //! | An outdated page | the same, from the [`page_table`] | a rebuild |
-//! | Pages that contradict each other | the transaction that fails on them | a rebuild |
+//! | Pages that contradict each other | the transaction that fails on them, or the [`index_check`] | a rebuild |
 //! | A damaged, truncated or missing WAL or database | the [`witness`] and [`recovery`], at open | a rebuild |
 //!
 //! A rebuild [`salvage`]s the documents, the pending writes and the [`former_log`] into a new database
@@ -18,6 +18,7 @@ mod cells;
 pub(crate) mod completion;
 mod former_log;
 mod image;
+pub(super) mod index_check;
 pub(crate) mod lost_log;
 mod monitor;
 mod obsolete_documents;

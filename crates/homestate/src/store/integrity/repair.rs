@@ -88,9 +88,17 @@ fn correct_pages(files: &Files, writer: &Writer) -> Result<bool> {
 }
 
 impl Store {
-    /// Checks every stored page. If one is damaged, the next sync repairs the store. Writes wait meanwhile.
+    /// Checks every stored page, and the index against the log. If either is damaged, the next sync repairs the store. Writes wait meanwhile.
     pub fn verify(&self) -> Result<Verification> {
         let mut verification = self.verify_pages()?;
+        if verification.repair != Some(Repair::Download) {
+            match self.check_index() {
+                Err(error) if error.is_corruption() => {
+                    verification = Verification { repair: Some(Repair::Download), ..self.verify_pages()? }
+                }
+                result => result?,
+            }
+        }
         verification.lost = self.decode_losses(verification.lost);
         if verification.repair != Some(Repair::Download) {
             let guard = self.get_guard_status()?;

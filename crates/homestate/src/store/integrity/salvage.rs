@@ -223,8 +223,9 @@ impl Collector<'_> {
         salvage.is_incomplete = is_behind || !has_all_names;
         // The cloud has what it lists.
         document_names.remove(revocations::DOCUMENT_NAME);
-        // Its loss only repeats the comparison.
+        // The loss of either only repeats a check.
         document_names.remove(crate::store::COMPARISON_DOCUMENT);
+        document_names.remove(super::index_check::CHECKED_DOCUMENT);
         // Without it, a superseded write that the log lacks counts as omitted.
         document_names.remove(crate::store::catch_up_start::DOCUMENT_NAME);
         for name in document_names {

@@ -173,3 +173,40 @@ fn the_export_of_an_unsubscribed_scope_fails_after_the_unsent_writes() {
     world.get_store(WATCH).unsubscribe_scope("trips").unwrap();
     assert_eq!(export_scope(&world), (false, 1));
 }
+
+/// Returns a watch that is in the compaction pass which follows its unsubscription from `photo/`. It still has `rule/`.
+fn start_compaction_pass() -> World {
+    let mut world = enroll_watch(&["rule/", "photo/"]);
+    for index in 0..200 {
+        put(&world, PHONE, &format!("photo/{index}"), &"x".repeat(100_000));
+        put(&world, PHONE, &format!("note/{index}"), "phone");
+    }
+    put(&world, PHONE, "rule/a", "phone");
+    put(&world, PHONE, "rule/b", "phone");
+    world.sync_all();
+    world.sync(WATCH);
+    world.get_store(WATCH).unsubscribe_prefix("photo/").unwrap();
+    assert!(world.get_store(WATCH).run_maintenance_step(), "the pass is complete");
+    world
+}
+
+#[test]
+fn a_reload_during_a_compaction_pass_keeps_the_new_prefix() {
+    let mut world = start_compaction_pass();
+    world.get_store(WATCH).subscribe_prefix("note/").unwrap();
+    world.sync(WATCH);
+    world.get_store(WATCH).finish_maintenance();
+    assert!(world.get_store(WATCH).verify().unwrap().is_intact());
+    (0..200).for_each(|index| assert_eq!(read_values(&world, WATCH, &format!("note/{index}")), ["phone"]));
+}
+
+#[test]
+fn an_unsubscription_during_a_compaction_pass_removes_its_writes() {
+    let world = start_compaction_pass();
+    let store = world.get_store(WATCH);
+    store.unsubscribe_prefix("rule/").unwrap();
+    store.finish_maintenance();
+    let records = store.read(|view| Ok(homestate_core::log::LogSource::read_records(view, 0, usize::MAX)?)).unwrap();
+    let mut entries = records.iter().flat_map(|record| record.batch.iter_entries());
+    assert!(entries.all(|entry| !entry.header.key.starts_with("rule/")));
+}

@@ -121,7 +121,7 @@ impl Signals {
         let mut state = self.state.lock();
         match job {
             Job::Index => state.index_queue.push_back(IndexRequest { household, queue_time: Instant::now(), position }),
-            Job::Erase => state.erase_queue.push_back(household),
+            Job::Erase | Job::Reclaim => state.erase_queue.push_back(household),
         }
         self.job_queued.notify_one();
     }

@@ -45,6 +45,14 @@ impl Storage {
         std::mem::take(&mut self.node.erased_shards.lock())
     }
 
+    /// Frees the disk space of the writes that a running erasure of `id` has retired so far, and of its retirements.
+    pub fn reclaim_retired_writes(&self, id: HouseholdId) -> crate::Result<()> {
+        self.node.flush()?;
+        let household = self.with_shard(id.shard, |shard| shard.households.get(&id).cloned());
+        let result = household.map_or(Ok(()), |household| self.node.maintain_household(&household, Job::Reclaim));
+        self.checkpoint().and(result)
+    }
+
     /// Does now what the applied erasures of `id` have left to do. Returns whether no file has their writes any more.
     pub fn clear_erased_writes(&self, id: HouseholdId) -> homestate_core::Result<bool> {
         self.checkpoint()?;
@@ -53,15 +61,16 @@ impl Storage {
         if let Some(household) = household.as_ref().filter(|_| is_due()) {
             self.node.maintain_household(household, Job::Erase)?;
         }
-        self.clear_events(id.shard)?;
+        // A second scan confirms what the first has dropped.
+        let has_events = self.clear_events(id.shard)? && self.clear_events(id.shard)?;
         self.checkpoint()?;
         let is_affected = |other: HouseholdId| other == id || (other.shard == id.shard && is_event_segment(other));
-        Ok(!is_due() && !self.node.is_damaged(id) && !self.node.writer.lock().has_cleanup(is_affected))
+        Ok(!has_events && !is_due() && !self.node.is_damaged(id) && !self.node.writer.lock().has_cleanup(is_affected))
     }
 
     /// Drops the events of deleted households and deleted scopes from the feed of `shard`. The others keep their offsets.
-    /// The next checkpoint deletes the replaced files.
-    pub fn clear_events(&self, shard: u32) -> homestate_core::Result<()> {
+    /// The next checkpoint deletes the replaced files. Returns whether the feed had any.
+    pub fn clear_events(&self, shard: u32) -> homestate_core::Result<bool> {
         let (log, mut deletions) = (self.get_event_log(shard), BTreeMap::new());
         let (offsets, mut dropped_offsets) = (log.get_offsets(), Vec::new());
         let mut offset = offsets.start;
@@ -88,7 +97,7 @@ impl Storage {
                 }
             }
         }
-        Ok(())
+        Ok(!dropped_offsets.is_empty())
     }
 
     fn check_deletion(&self, household: HouseholdId, scope: Option<ScopeId>) -> homestate_core::Result<bool> {

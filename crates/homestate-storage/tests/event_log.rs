@@ -2,7 +2,7 @@
 
 mod support;
 
-use homestate_core::{events::Event, memory_log::MemoryLog, restore::Generation};
+use homestate_core::{HouseholdId, events::Event, memory_log::MemoryLog, restore::Generation};
 use homestate_storage::{ShardChange, Storage};
 use support::*;
 
@@ -74,4 +74,22 @@ fn events_that_share_a_record_survive_a_repair_at_any_index() {
     drop((export, storage));
     let storage = Storage::open(directory.path(), build_manual_options()).unwrap();
     assert_eq!(read_positions(&storage), (0, Vec::from_iter(1..=509)));
+}
+
+#[test]
+fn each_deletion_drops_its_events_from_a_segment() {
+    let directory = tempfile::tempdir().unwrap();
+    let storage = Storage::open(directory.path(), build_manual_options()).unwrap();
+    let households = Vec::from_iter((1..=3).map(|suffix| HouseholdId { shard: SHARD, suffix }));
+    for (index, household) in (1..).zip(&households) {
+        let append = build_append(&mut MemoryLog::default(), 1, &[vec![Write::put("key", "value")]]);
+        storage.apply_with_events(index, *household, append, vec![Event::HOUSEHOLD_CHANGED], DAY_MS).unwrap();
+    }
+    for deleted_count in 1..=2 {
+        let deleted = households[deleted_count - 1];
+        storage.delete_household(storage.get_applied_index(SHARD) + 1, deleted);
+        assert!(storage.clear_erased_writes(deleted).unwrap());
+        let (events, _) = storage.get_event_log(SHARD).read_events(0, 3).unwrap();
+        assert_eq!(Vec::from_iter(events.iter().map(|(_, event)| event.household)), households[deleted_count..]);
+    }
 }

@@ -6,7 +6,7 @@ use homestate_core::{contract::ACTION_PREFIX, encoding::encode_positions};
 
 use super::{Job, tombstones::find_purgeable_tombstones};
 use crate::{
-    Result, StorageOptions,
+    Result, StorageError, StorageOptions,
     background::get_unix_time_s,
     format::{
         append_serialized,
@@ -32,6 +32,14 @@ const MAX_RUN_COUNT: usize = 5;
 /// Every gate commit looks up system keys, and a lookup scans half a block in each run.
 const USER_TO_SYSTEM_BLOCK_RATIO: usize = 4;
 const MAX_OWN_DICTIONARY_BLOCKS: usize = 4;
+
+/// What the free disk space allows a merge of index runs to write.
+pub struct MaxMergeBytes {
+    /// For [`Job::Erase`].
+    pub whole_index: u64,
+    /// It takes precedence over [`MAX_RUN_COUNT`].
+    pub recent_runs: u64,
+}
 
 /// The keys that the tail changed, in order, with their live versions after it.
 #[derive(Default)]
@@ -71,7 +79,7 @@ pub fn index_system_keys(
     cache.resolve_system_keys(|key, _, versions| changed.push(key, versions))?;
     let complete_count = manifest.get_complete_runs().len();
     let retained_count =
-        complete_count + count_retained_runs(&manifest.runs[complete_count..], changed.entries.len() as u64);
+        complete_count + count_retained_runs(&manifest.runs[complete_count..], changed.entries.len() as u64, u64::MAX);
     let is_in_small_record = |stored: &&mut StoredVersion| {
         let record = cache.tail.get(cache.find_tail_index(stored.position - 1));
         record.is_some_and(|record| record.positions.get_first() <= stored.position && !record.has_summary())
@@ -106,7 +114,14 @@ fn encode_record_filters(cache: &mut LogCache, retained_count: usize) -> Result<
 }
 
 /// Returns the manifest of `log` with its deferred segments and its tail indexed. `cache` was loaded from `log`.
-pub fn index_tail(cache: &mut LogCache, log: &LogState, options: &StorageOptions, job: Job) -> Result<Manifest> {
+/// The error says that [`Job::Erase`] had no space to merge all runs, which may therefore keep erased keys.
+pub fn index_tail(
+    cache: &mut LogCache,
+    log: &LogState,
+    options: &StorageOptions,
+    job: Job,
+    max_bytes: MaxMergeBytes,
+) -> Result<(Manifest, Option<StorageError>)> {
     let deferred_files: Vec<_> = cache.manifest.split_segments().1.iter().map(|segment| segment.file).collect();
     cache.load_deferred_records()?;
     cache.load_tail_keys()?;
@@ -120,7 +135,14 @@ pub fn index_tail(cache: &mut LogCache, log: &LogState, options: &StorageOptions
     })?;
     cache.load_payloads(changed.iter_inline_versions())?;
     let change_count = changed.entries.len() as u64;
-    let retained_count = if job == Job::Erase { 0 } else { count_retained_runs(&manifest.runs, change_count) };
+    let required_bytes = estimate_merged_bytes(&manifest);
+    let retained_count = if job == Job::Erase && required_bytes <= max_bytes.whole_index {
+        0
+    } else {
+        count_retained_runs(&manifest.runs, change_count, max_bytes.recent_runs)
+    };
+    let skip_error = (job == Job::Erase && retained_count > 0)
+        .then_some(StorageError::NoSpace { required_bytes, usable_bytes: max_bytes.whole_index });
     manifest.runs.truncate(retained_count);
     let live_positions = encode_positions(&live_positions);
     let (mut output, mut run) =
@@ -140,7 +162,16 @@ pub fn index_tail(cache: &mut LogCache, log: &LogState, options: &StorageOptions
     }
     run.file = output.finish()?;
     manifest.runs.push(run);
-    Ok(manifest)
+    Ok((manifest, skip_error))
+}
+
+/// Estimates the size of what remains of the runs of `manifest` in a merge of all. Its counts include the tail.
+fn estimate_merged_bytes(manifest: &Manifest) -> u64 {
+    let run_bytes: u64 = manifest.runs.iter().map(|run| run.file.length).sum();
+    let entry_count: u64 = manifest.runs.iter().map(|run| run.entry_count).sum();
+    let live_bytes = manifest.segments.iter().map(|segment| segment.live_bytes).sum();
+    let mean_entry_bytes = run_bytes.div_ceil(entry_count.max(1));
+    (mean_entry_bytes * (manifest.item_count + manifest.tombstone_count)).min(run_bytes).min(live_bytes)
 }
 
 /// Writes a run that replaces the runs of `cache` after the first `retained_count`. More blocks may follow it.
@@ -216,11 +247,12 @@ fn update_counts(manifest: &mut Manifest, key: &str, versions: &[StoredVersion],
     }
 }
 
-/// Returns how many of the oldest runs stay as they are when `entry_count` entries are added.
-fn count_retained_runs(runs: &[Run], mut entry_count: u64) -> usize {
+/// Returns how many of the oldest runs stay as they are when `entry_count` entries are added. The others have at most `max_bytes`.
+fn count_retained_runs(runs: &[Run], mut entry_count: u64, mut max_bytes: u64) -> usize {
     let mut count = runs.len();
     while count > 0 && (count >= MAX_RUN_COUNT || runs[count - 1].entry_count <= entry_count * RUN_SIZE_RATIO) {
-        count -= 1;
+        let Some(remaining_bytes) = max_bytes.checked_sub(runs[count - 1].file.length) else { break };
+        (count, max_bytes) = (count - 1, remaining_bytes);
         entry_count += runs[count].entry_count;
     }
     count

@@ -41,13 +41,15 @@ pub enum Job {
     Index,
     /// Also removes every superseded value from the files.
     Erase,
+    /// As `Erase`, but it merges only the index runs that `Index` would. So it frees space without needing that of an index.
+    Reclaim,
 }
 
 impl Job {
     fn get_compression(self) -> Compression {
         match self {
             Self::Index => Compression::Disabled,
-            Self::Erase => Compression::Enabled,
+            Self::Erase | Self::Reclaim => Compression::Enabled,
         }
     }
 }
@@ -137,17 +139,18 @@ impl Node {
                 .map(|()| None);
         }
         let restore_item = cache.get_item(restore::RESTORE_KEY)?;
-        let manifest = indexing::index_tail(&mut cache, log, &self.options, job)?;
+        let max_merge_bytes = self.compute_max_merge_bytes()?;
+        let (manifest, skip_error) = indexing::index_tail(&mut cache, log, &self.options, job, max_merge_bytes)?;
         let max_range_bytes = self.compute_max_range_bytes()?;
         let select_segments =
-            |manifest: &Manifest| policy::select_segments(manifest, &self.options, job == Job::Erase, max_range_bytes);
+            |manifest: &Manifest| policy::select_segments(manifest, &self.options, job != Job::Index, max_range_bytes);
         let mut ranges = select_segments(&retention.count_as_live(&manifest));
         if !ranges.is_empty() && restore::is_hold_item(&restore_item) {
             retention =
                 Retention::load(&mut LogCache::load(self.get_household_directory(household), log)?, &restore_item)?;
             ranges = select_segments(&retention.count_as_live(&manifest));
         }
-        let plan = CompactionPlan::new(job, manifest, cache.files, ranges, &retention)?;
+        let plan = CompactionPlan::new(job, manifest, cache.files, ranges, &retention, skip_error)?;
         self.start_compaction(household, plan, log.tail.len())
     }
 

@@ -49,7 +49,8 @@ impl Retention {
         }
         for position in &self.dropped_positions {
             if let Some(segment) = counted.segments.get_mut(manifest.find_segment(position)) {
-                segment.live_bytes = segment.live_bytes.saturating_sub(1);
+                // After an earlier drop, `live_bytes` still counts what `raw_bytes` does not.
+                segment.live_bytes = segment.live_bytes.min(segment.raw_bytes).saturating_sub(1);
             }
         }
         counted

@@ -5,9 +5,11 @@ use std::{ops::Range, sync::Arc};
 use parking_lot::MutexGuard;
 use roaring::RoaringTreemap;
 
-use super::{Job, compaction::compact_segments, policy::get_live_file_bytes, retention::Retention};
+use super::{
+    Job, compaction::compact_segments, indexing::MaxMergeBytes, policy::get_live_file_bytes, retention::Retention,
+};
 use crate::{
-    Result, StorageError,
+    FreeSpace, Result, StorageError,
     format::{
         file::{FileExtent, FileSet},
         manifest::{Manifest, Segment},
@@ -29,13 +31,18 @@ pub(super) struct CompactionPlan {
     planned_segments: Vec<Segment>,
     /// The last range goes first, so that the indexes of the others stay valid.
     ranges: Vec<Range<usize>>,
-    /// About a range that was too large for the free space.
+    /// About a range or an index that was too large for the free space.
     skip_error: Option<StorageError>,
 }
 
 impl Node {
     pub(super) fn compute_max_range_bytes(&self) -> Result<u64> {
         Ok(self.options.segment_bytes.min(self.read_free_space()?.free_bytes / STEP_DIVISOR))
+    }
+
+    pub(super) fn compute_max_merge_bytes(&self) -> Result<MaxMergeBytes> {
+        let FreeSpace { free_bytes, usable_bytes, .. } = self.read_free_space()?;
+        Ok(MaxMergeBytes { whole_index: usable_bytes.max(free_bytes / 2), recent_runs: free_bytes / STEP_DIVISOR })
     }
 
     /// Runs the first step, which also installs the last run of `manifest`. Returns what remains.
@@ -134,11 +141,12 @@ impl CompactionPlan {
         mut files: FileSet,
         ranges: Vec<Range<usize>>,
         retention: &Retention,
+        skip_error: Option<StorageError>,
     ) -> Result<Self> {
         let mut live_positions = read_live_positions(&mut files, if ranges.is_empty() { &[] } else { &manifest.runs })?;
         retention.add_positions(&mut live_positions);
         let planned_segments = if ranges.is_empty() { Vec::new() } else { retention.count_as_live(&manifest).segments };
-        Ok(Self { job, manifest, files, live_positions, planned_segments, ranges, skip_error: None })
+        Ok(Self { job, manifest, files, live_positions, planned_segments, ranges, skip_error })
     }
 
     fn estimate_bytes(&self, range: &Range<usize>) -> u64 {

@@ -2,7 +2,7 @@
 
 use std::{ops::Range, path::Path, sync::Arc, time::Duration};
 
-use homestate_core::{HouseholdId, memory_log::MemoryLog, view::ItemView};
+use homestate_core::{HouseholdId, batch::Operation, memory_log::MemoryLog, view::ItemView};
 use homestate_fs::{FileSystem, MemoryFileSystem};
 use homestate_storage::{ShardExport, Storage, StorageError, StorageOptions};
 
@@ -318,4 +318,32 @@ fn write_under_a_clock_that_was_ahead_delays_no_erasure() {
     replica.disk.set_time(correct_time + 6 * DAY);
     replica.storage.run_maintenance().unwrap();
     assert!(!has_value(&replica.disk, 0));
+}
+
+#[test]
+fn retirement_of_an_index_that_exceeds_the_free_space_completes() {
+    let mut replica = Replica::create(1);
+    let build_key = |number| String::from_iter(generate_bytes(number, 250).iter().map(|byte| format!("{byte:02x}")));
+    let build_step = |first: u64| (first..first + 20).map(build_key);
+    for first in (0..4000).step_by(20) {
+        replica.apply_writes(build_step(first).map(|key| Write::put(key, "seen")).collect());
+        replica.storage.run_maintenance().unwrap();
+    }
+    let (household, initial_bytes) =
+        (replica.storage.get_household(HOUSEHOLD).unwrap(), replica.disk.count_used_bytes());
+    replica.set_free_bytes(400 << 10);
+    for first in (0..4000).step_by(20) {
+        let build_retirement = |key| Write { operation: Operation::Retire, ..Write::delete(key) };
+        replica.apply_writes(build_step(first).map(build_retirement).collect());
+        replica.storage.reclaim_retired_writes(HOUSEHOLD).unwrap();
+        assert!(replica.disk.count_used_bytes() < initial_bytes + (100 << 10), "at item {first}");
+        if first == 0 {
+            let result = replica.storage.compact_household(&household);
+            assert!(matches!(result, Err(StorageError::NoSpace { .. })), "expected NoSpace, got {result:?}");
+        }
+    }
+    replica.storage.compact_household(&household).unwrap();
+    replica.storage.checkpoint().unwrap();
+    assert!(replica.disk.count_used_bytes() < initial_bytes / 10);
+    assert_logs_match(&mut household.lock().unwrap(), &mut replica.expected, &[]);
 }

@@ -32,8 +32,8 @@ of the 256 actors that wrote last, which identify the lost writes. Each merge an
 | Every position through the reporter's fork | After a second restore that includes puts which followed the erasure |
 | Running the job again from the hash | It would remove the later puts |
 
-**Open:** such a report does not clear key names from action records. It also misses a write that the restored log lacks, if another store
-returns it and its actor is not among the 256.
+The record also has the actors under its prefix, and a job clears the action records by its hash:
+see [the bug](bugs/reported-erasure-misses-writes-and-names.md), which lists what remains.
 
 **A concurrent put survives.** The alternative loses a write that its author saved without knowing of the erasure. In a deleted
 scope it has nowhere to stay, so the cloud retires it and notes its sequence, and its device keeps a decoded copy.

@@ -73,6 +73,8 @@ pub struct Descriptor {
     pub availability: Availability,
     pub member_access: MemberAccess,
     pub access: Access,
+    /// A node may run it again after a leader change. A write is not, unless its row says so.
+    pub is_idempotent: bool,
     pub parse_body: fn(&[u8]) -> Result<Request>,
     pub parse_query: fn(&str) -> Result<Request>,
     pub build_request_schema: fn(&mut SchemaGenerator) -> Schema,
@@ -92,8 +94,11 @@ pub fn find_operation(availability: Availability, name: &str) -> Result<&'static
     })
 }
 
+/// Marks a write whose content, or else the id of its arrival at a node, makes a second run change nothing that matters.
+const IDEMPOTENT: bool = true;
+
 macro_rules! define_operations {
-    ($($access:ident $name:literal $request:ident -> $response:ident, $availability:ident, $member_access:ident, $summary:literal;)*) => {
+    ($($access:ident $(($is_idempotent:ident))? $name:literal $request:ident -> $response:ident, $availability:ident, $member_access:ident, $summary:literal;)*) => {
         #[derive(Clone, Debug)]
         #[allow(clippy::large_enum_variant, reason = "a request is moved once and never stored")]
         pub enum Request {
@@ -114,6 +119,7 @@ macro_rules! define_operations {
             availability: Availability::$availability,
             member_access: MemberAccess::$member_access,
             access: Access::$access,
+            is_idempotent: !matches!(Access::$access, Access::Write) $(|| $is_idempotent)?,
             parse_body: |body| input::parse_object(body).map(Request::$request),
             parse_query: |query| serde_urlencoded::from_str(query).map(Request::$request).map_err(Error::invalid_input),
             build_request_schema: <$request>::json_schema,
@@ -170,15 +176,15 @@ define_operations! {
     Write "compact" Compact -> Status, Device, Denied, "Compact the local store now.";
     Read "device/list" ListDevices -> DeviceList, DeviceAndCloud, Allowed, "List the household's devices.";
     Write "device/remove" RemoveDevice -> DeviceList, Device, Denied, "Remove a device. Online, owner only.";
-    Write "device/invite" InviteDevice -> DeviceInvite, SignIn, Allowed, "Create a single-use invite for a device of the token's member and role.";
+    Write(IDEMPOTENT) "device/invite" InviteDevice -> DeviceInvite, SignIn, Allowed, "Create a single-use invite for a device of the token's member and role.";
     Read "scope/list" ListScopes -> ScopeList, DeviceAndCloud, Allowed, "List the household's scopes.";
     Read "scope/subscription" ShowSubscription -> SubscriptionInfo, Device, Denied, "Report whether this device is a leaf, and what it subscribes to.";
     Write "scope/subscribe" Subscribe -> SubscriptionInfo, Device, Denied, "Make a leaf store a scope or a prefix from its next sync on.";
     Write "scope/unsubscribe" Unsubscribe -> SubscriptionInfo, Device, Denied, "Make a leaf drop a scope or a prefix. Unsent writes stay.";
-    Write "scope/create" CreateScope -> ScopeInfo, DeviceAndCloud, Allowed, "Create a scope. Online. A retry returns the same scope.";
-    Write "scope/delete" DeleteScope -> Erased, DeviceAndCloud, Allowed, "Erase a scope and its key. Online. It cannot be undone.";
+    Write(IDEMPOTENT) "scope/create" CreateScope -> ScopeInfo, DeviceAndCloud, Allowed, "Create a scope. Online. A retry returns the same scope.";
+    Write(IDEMPOTENT) "scope/delete" DeleteScope -> Erased, DeviceAndCloud, Allowed, "Erase a scope and its key. Online. It cannot be undone.";
     Write "scope/discard" DiscardKeptWrites -> Empty, Device, Denied, "Erase the unsent writes that this device keeps of a deleted scope.";
-    Write "erase" Erase -> Erased, DeviceAndCloud, Allowed, "Remove every version under a prefix from all replicas. Online. It cannot be undone.";
+    Write(IDEMPOTENT) "erase" Erase -> Erased, DeviceAndCloud, Allowed, "Remove every version under a prefix from all replicas. Online. It cannot be undone.";
     Write "member/remove" RemoveMember -> Erased, Device, Denied, "Remove a member, its devices and the scopes that only it has. Online, owner only.";
     Read "policy/show" ShowPolicy -> Policy, DeviceAndCloud, Allowed, "Read the household's policy.";
     Write "policy/set" SetPolicy -> Policy, Device, Denied, "Replace the household's policy. Online, owner only.";
@@ -189,19 +195,19 @@ define_operations! {
     Write "budget/revoke" RevokeShare -> BudgetStatus, Device, Denied, "Ask a device to release its share. Online, owner only.";
     Write "budget/write-off" WriteOffShare -> BudgetStatus, Device, Denied, "Write off a lost device's share. Online, owner only.";
     Write "budget/transfer" TransferShare -> BudgetStatus, Device, Denied, "Give part of this device's share to another device.";
-    Write "action/submit" SubmitAction -> ActionStatus, DeviceAndCloud, Allowed, "Submit an action. A retry returns the same decision.";
-    Write "action/submit-group" SubmitGroup -> GroupStatus, DeviceAndCloud, Allowed, "Submit actions that all commit, or none does.";
+    Write(IDEMPOTENT) "action/submit" SubmitAction -> ActionStatus, DeviceAndCloud, Allowed, "Submit an action. A retry returns the same decision.";
+    Write(IDEMPOTENT) "action/submit-group" SubmitGroup -> GroupStatus, DeviceAndCloud, Allowed, "Submit actions that all commit, or none does.";
     ReadPage "action/approvals" ListApprovals -> ApprovalList, DeviceAndCloud, Allowed, "List the actions that wait for an approver, with their content. Online.";
     Write "action/approve" ApproveAction -> ActionStatus, Device, Denied, "Approve a held action. Online, with the approval token.";
     Write "action/deny" DenyAction -> ActionStatus, Device, Denied, "Refuse an action that needs an approval. Online, with the approval token.";
-    Write "action/explain" ExplainAction -> ActionStatus, DeviceAndCloud, Allowed, "Report whether an action can run now, with no side effect.";
+    Write(IDEMPOTENT) "action/explain" ExplainAction -> ActionStatus, DeviceAndCloud, Allowed, "Report whether an action can run now, with no side effect.";
     Read "action/status" GetActionStatus -> ActionStatus, DeviceAndCloud, Allowed, "Read the state of an action that this principal submitted.";
     ReadPage "action/list" ListActions -> ActionList, DeviceAndCloud, Allowed, "List the household's actions that match the filters, newest first.";
     ReadPage "action/audit" AuditAction -> ActionAudit, DeviceAndCloud, Allowed, "Show what an action read, its payload, the policy, its member, its approver and its times.";
     ReadPage "action/changes" ListActionChanges -> ActionChanges, Device, Denied, "Read the actions that changed after a cursor.";
-    Write "action/cancel" CancelAction -> ActionStatus, DeviceAndCloud, Allowed, "Cancel a held action.";
-    Write "action/report" ReportOutcome -> ActionStatus, DeviceAndCloud, Allowed, "Settle a committed action with its outcome.";
-    Write "action/refund" RefundAction -> ActionStatus, DeviceAndCloud, Allowed, "Return money to the period that an action charged.";
+    Write(IDEMPOTENT) "action/cancel" CancelAction -> ActionStatus, DeviceAndCloud, Allowed, "Cancel a held action.";
+    Write(IDEMPOTENT) "action/report" ReportOutcome -> ActionStatus, DeviceAndCloud, Allowed, "Settle a committed action with its outcome.";
+    Write(IDEMPOTENT) "action/refund" RefundAction -> ActionStatus, DeviceAndCloud, Allowed, "Return money to the period that an action charged.";
     Write "effect/finish" FinishEffect -> Empty, Device, Denied, "Return the outcome of an effect received from the effect stream.";
     Write "effect/close" CloseEffectStream -> Empty, Device, Denied, "End an effect stream once its effects are finished.";
     Write "write/delegated" DelegatedWrite -> Written, Device, Denied, "Write with the rights of the MCP server's model.";

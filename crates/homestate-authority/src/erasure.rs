@@ -2,13 +2,14 @@
 //!
 //! A request only logs a job. The following rounds retire the job's items, clear its actions and log its record. Until then
 //! the authority evaluates no message and sends no part of the log, so no write comes between the steps, and a new leader
-//! or a restored cloud continues them.
+//! or a restored cloud continues them. Each round is bounded, and while disk space is short they are [paced](ErasurePacing).
 
 use homestate_core::{
     DeviceId, Error, Position, Principal, Result, Role, Version,
     contract::{self, ACTION_PREFIX, ErasedRange},
     delegation::Delegation,
     erasure::{self, DeletedScope, ErasedWrites, Erasure, ErasureExtent, RECORD_PREFIX, Request, Response},
+    knowledge::VersionVector,
     membership,
     scope::{self, ScopeId, ScopeRecord, StoredScopeKey},
     scope_id::NAME_MARKER,
@@ -27,6 +28,10 @@ use super::{
 };
 
 const JOBS_KEY: &str = SystemKey::ErasureJobs.get_key();
+/// Followed by the scope's id, in the name of its deletion's record.
+const SCOPE_RECORD_NAME: &str = "scope-";
+/// While disk space is short, an erasure adds one allowance in this time, in which the replicas free the space and report it.
+const STEP_INTERVAL_MS: i64 = 1000;
 /// A batch ends only between transactions.
 const RETIREMENTS_PER_TRANSACTION: usize = 256;
 /// A round has no room for more retirements than this, whatever their keys.
@@ -48,7 +53,60 @@ struct Job {
 enum Phase {
     Items,
     PendingActions,
-    Records { after_key: Option<String> },
+    Records {
+        after_key: Option<String>,
+    },
+    /// The only phase of a job without a prefix. It clears the actions of the erasures that stores have reported.
+    ReportedRecords {
+        after_key: Option<String>,
+    },
+}
+
+/// A private item with the last write of each actor under the running job's prefix.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Authors(VersionVector);
+
+impl system::SystemValue for Authors {}
+
+impl Authors {
+    fn build_key() -> String {
+        format!("{}authors", SystemKey::ErasureJobs.get_prefix())
+    }
+
+    fn load(overlay: &mut Overlay<'_>) -> Result<Self> {
+        Ok(system::read_first_value(overlay, &Self::build_key())?.unwrap_or_default())
+    }
+
+    fn add_versions(overlay: &mut Overlay<'_>, versions: &VersionVector) -> Result<()> {
+        let mut authors = Self::load(overlay)?;
+        if authors.0.contains_all(versions) {
+            return Ok(());
+        }
+        authors.0.extend(versions.iter());
+        overlay.replace_authority_only_item(&Self::build_key(), Some(system::encode_value(&authors)?))
+    }
+}
+
+/// Limits the rate at which an erasure writes.
+#[derive(Debug, Default)]
+pub(super) struct ErasurePacing {
+    /// See [`Authority::set_erasure_allowance`].
+    allowance_bytes: Option<u64>,
+    next_step_ms: i64,
+}
+
+impl ErasurePacing {
+    pub fn is_step_due(&self, now_ms: i64) -> bool {
+        // A longer wait means that the clock was set back.
+        self.allowance_bytes.is_none() || !(1..=STEP_INTERVAL_MS).contains(&self.next_step_ms.saturating_sub(now_ms))
+    }
+
+    fn record_step(&mut self, step_bytes: u64, now_ms: i64) {
+        let compute_delay = |allowance_bytes| (step_bytes * STEP_INTERVAL_MS as u64).checked_div(allowance_bytes);
+        let delay_ms = self.allowance_bytes.map_or(Some(0), compute_delay);
+        self.next_step_ms =
+            now_ms + delay_ms.map_or(STEP_INTERVAL_MS, |delay_ms| STEP_INTERVAL_MS.min(delay_ms as i64));
+    }
 }
 
 /// A private item. The first job is running.
@@ -73,6 +131,24 @@ impl Jobs {
 /// The record does not show that: after a restore, a damaged store may report it without the job's retirements.
 fn build_completion_key(record_key: &str) -> String {
     format!("{}{}", SystemKey::ErasureJobs.get_prefix(), record_key.trim_start_matches(RECORD_PREFIX))
+}
+
+/// Returns the key of the private item which shows that the request `id` has started the deletion of a scope.
+fn build_deletion_key(id: u64) -> String {
+    format!("{}deletion-{id:016x}", SystemKey::ErasureJobs.get_prefix())
+}
+
+/// Returns the extents of the erasures of prefixes whose jobs this log has not run.
+fn load_reported_erasures(overlay: &mut Overlay<'_>) -> Result<ErasedWrites> {
+    let mut items = Vec::new();
+    for item in overlay.list_items(RECORD_PREFIX, None, usize::MAX)? {
+        if !item.key[RECORD_PREFIX.len()..].starts_with(SCOPE_RECORD_NAME)
+            && overlay.get_item(&build_completion_key(&item.key))?.is_absent()
+        {
+            items.push(item);
+        }
+    }
+    Ok(ErasedWrites::from_items(&items, Some(&overlay.log.get_epochs()?)))
 }
 
 /// What an authority keeps of its household's erasures between rounds.
@@ -128,6 +204,10 @@ impl ErasureState {
             *self = Self::load(overlay, self.was_held)?;
         }
         self.deleted_scopes.clone().iter().try_for_each(|id| self.add_job(overlay, None, id.build_prefix(), true))?;
+        if load_reported_erasures(overlay)?.iter().next().is_some() {
+            let (prefix, phase) = (String::new(), Phase::ReportedRecords { after_key: None });
+            self.push_job(overlay, Job { record_key: None, prefix, deletes_scope: false, phase, has_changes: false })?;
+        }
         self.raise_horizon(overlay, 0)
     }
 
@@ -144,9 +224,13 @@ impl ErasureState {
         prefix: String,
         deletes_scope: bool,
     ) -> Result<()> {
+        self.push_job(overlay, Job { record_key, prefix, deletes_scope, phase: Phase::Items, has_changes: false })
+    }
+
+    fn push_job(&mut self, overlay: &mut Overlay<'_>, job: Job) -> Result<()> {
         let mut jobs = Jobs::load(overlay)?;
-        if jobs.0.iter().all(|job| (&job.record_key, &job.prefix) != (&record_key, &prefix)) {
-            jobs.0.push(Job { record_key, prefix, deletes_scope, phase: Phase::Items, has_changes: false });
+        if jobs.0.iter().all(|other| (&other.record_key, &other.prefix) != (&job.record_key, &job.prefix)) {
+            jobs.0.push(job);
             jobs.store(overlay)?;
         }
         self.has_jobs = true;
@@ -164,21 +248,35 @@ impl ErasureState {
     }
 
     pub fn start_scope_deletion(&mut self, overlay: &mut Overlay<'_>, id: ScopeId) -> Result<()> {
-        self.start_job(overlay, &format!("scope-{id}"), id.build_prefix(), true)
+        self.start_job(overlay, &format!("{SCOPE_RECORD_NAME}{id}"), id.build_prefix(), true)
     }
 }
 
 impl Authority {
-    pub(super) fn is_erasing(&self) -> bool {
+    /// Sets the size of an erasure's next step while disk space is short. With 0 it waits, and `None` is no limit.
+    pub fn set_erasure_allowance(&mut self, allowance_bytes: Option<u64>) {
+        self.erasure_pacing.allowance_bytes = allowance_bytes;
+    }
+
+    pub(super) fn get_erasure_deadline_ms(&self) -> Option<i64> {
+        self.is_erasing().then_some(self.erasure_pacing.next_step_ms)
+    }
+
+    pub fn is_erasing(&self) -> bool {
         self.household.as_ref().is_some_and(|household| household.erasure.has_jobs)
     }
 
     /// Fills an empty round with the next step of the first job.
-    pub(super) fn prepare_erasure_round<'a>(&'a mut self, overlay: Overlay<'a>) -> Result<Round> {
+    pub(super) fn prepare_erasure_round<'a>(&'a mut self, mut overlay: Overlay<'a>) -> Result<Round> {
+        overlay.max_round_bytes = overlay.max_round_bytes.min(self.erasure_pacing.allowance_bytes.unwrap_or(u64::MAX));
         let connected_devices = self.list_connected_devices();
         let household = self.household.as_mut().expect("the round has loaded it");
         let mut evaluator = Evaluator::new(overlay, household, connected_devices, self.archive_progress);
-        evaluator.continue_erasure()?;
+        // A round without a step still keeps the sessions alive.
+        if evaluator.overlay.has_capacity() {
+            evaluator.continue_erasure()?;
+        }
+        self.erasure_pacing.record_step(evaluator.overlay.count_raw_bytes(), self.now_ms);
         self.quota_enforcer.forget_usage();
         // A refusal may be what another action waits for.
         self.is_evaluation_requested = true;
@@ -211,13 +309,9 @@ impl Evaluator<'_> {
                 contract::check_erasure_permission(overlay, principal, delegation.as_ref(), &prefix)?;
                 state.start_job(overlay, &name, prefix, false)?;
             }
-            Request::DeleteScope(id) if state.deleted_scopes.contains(&id) => return Ok(Response::Erased),
-            Request::DeleteScope(id) => {
-                if !scope::is_in_audience(overlay, Some(id), principal)? {
-                    let cause = "only a member of its audience may delete a scope";
-                    return Err(Error::PermissionDenied(cause.to_owned()));
-                }
-                state.start_scope_deletion(overlay, id)?;
+            Request::DeleteScope(scope) => return self.delete_scope(principal, scope),
+            Request::DeleteNamedScope { id, name, scope } => {
+                return self.delete_named_scope(principal, id, &name, scope);
             }
             Request::RemoveMember { id, member } => return self.remove_member(principal, id, &member),
             Request::CheckFiles => {
@@ -226,6 +320,41 @@ impl Evaluator<'_> {
             }
         }
         Ok(Response::Running)
+    }
+
+    fn delete_scope(&mut self, principal: &Principal, id: ScopeId) -> Result<Response> {
+        if self.household.erasure.deleted_scopes.contains(&id) {
+            return Ok(Response::Erased);
+        }
+        if !scope::is_in_audience(&mut self.overlay, Some(id), principal)? {
+            return Err(Error::PermissionDenied("only a member of its audience may delete a scope".to_owned()));
+        }
+        erasure::check_whole_scope_permission(principal, Some(id))?;
+        self.household.erasure.start_scope_deletion(&mut self.overlay, id).map(|()| Response::Running)
+    }
+
+    fn delete_named_scope(
+        &mut self,
+        principal: &Principal,
+        request_id: u64,
+        name: &str,
+        scope: Option<ScopeId>,
+    ) -> Result<Response> {
+        let request_key = build_deletion_key(request_id);
+        if !self.overlay.get_item(&request_key)?.is_absent() {
+            return Ok(if self.household.erasure.has_jobs { Response::Running } else { Response::Erased });
+        }
+        let id = scope.ok_or_else(|| Error::NotFound(format!("scope {name:?}")))?;
+        if self.household.erasure.deleted_scopes.contains(&id)
+            && scope::list_scopes(&mut self.overlay)?.iter().any(|record| record.name == name)
+        {
+            return Err(Error::InvalidInput(format!(
+                "scope {name:?} was deleted and created again since the last sync, so nothing was deleted; synchronize, and \
+                 repeat the request to delete the new scope"
+            )));
+        }
+        let response = self.delete_scope(principal, id)?;
+        self.overlay.replace_authority_only_item(&request_key, Some(system::encode_value(&true)?)).map(|()| response)
     }
 
     fn continue_erasure(&mut self) -> Result<()> {
@@ -241,6 +370,10 @@ impl Evaluator<'_> {
                 Phase::Records { after_key } => {
                     self.run_step(&operator, |context| range.clear_records(context, after_key))
                 }
+                Phase::ReportedRecords { after_key } => {
+                    let erased = load_reported_erasures(&mut self.overlay)?;
+                    self.run_step(&operator, |context| ErasedRange::clear_reported_records(context, &erased, after_key))
+                }
             };
             // Any other failure is of an invalid item. It would repeat in each round, and block the household.
             let is_phase_finished =
@@ -249,7 +382,7 @@ impl Evaluator<'_> {
                 _ if !is_phase_finished => break false,
                 Phase::Items => Phase::PendingActions,
                 Phase::PendingActions => Phase::Records { after_key: None },
-                Phase::Records { .. } => break true,
+                Phase::Records { .. } | Phase::ReportedRecords { .. } => break true,
             };
             if self.overlay.get_write_count() > 0 {
                 break false;
@@ -288,8 +421,11 @@ impl Evaluator<'_> {
         let erasure = Erasure::new(erasure::read_salt(overlay)?.unwrap_or_default(), prefix);
         let actors = overlay.log.get_actor_changes(0)?.into_iter().filter(|entry| entry.device != DeviceId::PRIVATE);
         let actors = actors.map(|entry| (entry.position, Version { actor: entry.actor, sequence: entry.sequence }));
-        let record =
-            ErasureExtent::new(erasure, overlay.log.get_head()?.position, overlay.log.get_epochs()?, actors.collect());
+        let (head, epochs) = (overlay.log.get_head()?.position, overlay.log.get_epochs()?);
+        let record = ErasureExtent::new(erasure, head, epochs, actors.collect())
+            .with_authors(&Authors::load(overlay)?.0)
+            .with_branches(prefix);
+        overlay.replace_authority_only_item(&Authors::build_key(), None)?;
         overlay.run_transaction(DeviceId::CLOUD, |overlay| system::write_value(overlay, record_key, &record))
     }
 }
@@ -299,13 +435,19 @@ impl Evaluator<'_> {
 fn retire_items(overlay: &mut Overlay<'_>, range: ErasedRange<'_>, are_late: bool) -> Result<bool> {
     let (live_positions, mut writes) = (overlay.log.get_live_positions()?, Vec::<(String, Version)>::new());
     let (mut free_bytes, mut is_complete) = (overlay.count_free_bytes(), true);
+    let mut authors = VersionVector::default();
     overlay.log.scan_changes(0, &SelectorSet::for_prefixes([range.prefix]), &mut |key, version, position| {
+        authors.insert(version);
         if position.is_some_and(|position| live_positions.contains(position)) {
             is_complete &= free_bytes > 0 && writes.len() < MAX_RETIREMENTS_PER_ROUND;
             writes.extend(is_complete.then(|| (key.to_owned(), version)));
             free_bytes = free_bytes.saturating_sub(super::quota_enforcer::count_write_bytes(key, 0));
         }
     })?;
+    // A report that brings the deletion of a scope has all of its writes retired.
+    if range.deleted_scope.is_none() {
+        Authors::add_versions(overlay, &authors)?;
+    }
     if writes.is_empty() {
         return Ok(true);
     }

@@ -58,6 +58,7 @@ use homestate_core::{
 use rustc_hash::FxHashMap;
 
 use self::{
+    erasure::ErasurePacing,
     household::Household,
     item_cache::ItemCache,
     overlay::Overlay,
@@ -108,6 +109,7 @@ pub struct Authority {
     key_seed: Option<[u8; 32]>,
     /// Quota usage at the start of the round.
     quota_enforcer: QuotaEnforcer,
+    erasure_pacing: ErasurePacing,
 }
 
 impl Authority {
@@ -132,6 +134,7 @@ impl Authority {
             key_seed: None,
             max_round_bytes: DEFAULT_MAX_ROUND_BYTES,
             quota_enforcer: QuotaEnforcer::default(),
+            erasure_pacing: ErasurePacing::default(),
         }
     }
 
@@ -196,14 +199,15 @@ impl Authority {
     pub fn get_deadline_ms(&self) -> Option<i64> {
         let keepalives =
             self.sessions.values().filter_map(|session| session.get_keepalive_deadline_ms(self.archive_progress));
-        keepalives.chain(self.get_probe_deadline_ms()).chain(self.household.as_ref()?.get_deadline_ms()).min()
+        let round_ms = self.get_erasure_deadline_ms().or(self.household.as_ref()?.get_deadline_ms());
+        keepalives.chain(self.get_probe_deadline_ms()).chain(round_ms).min()
     }
 
     /// Reports whether [`Self::prepare_round`] would return a round or release replies.
     pub fn has_work(&self, now_ms: i64) -> bool {
         self.expected_head.is_none()
             && (self.needs_round(now_ms)
-                || self.is_summary_due()
+                || (self.is_summary_due() && !self.is_erasing())
                 || self.get_probe_deadline_ms().is_some_and(|deadline_ms| deadline_ms <= now_ms)
                 || self.sessions.values().any(|session| session.has_archive_output(self.archive_progress, now_ms)))
     }
@@ -213,8 +217,10 @@ impl Authority {
             true => session.is_activation_due(self.archive_progress),
             false => !session.inbox.is_empty(),
         };
+        if self.is_erasing() && !self.is_merging() {
+            return self.erasure_pacing.is_step_due(now_ms);
+        }
         self.is_merging()
-            || self.is_erasing()
             || self.is_timer_due(now_ms)
             || self.sessions.values().map(Box::as_ref).any(has_input)
             || self
@@ -248,7 +254,8 @@ impl Authority {
         self.sessions.values_mut().for_each(|session| session.release_archive_output(progress, now_ms));
         self.advance_probes(now_ms);
         if !self.needs_round(now_ms) {
-            return if self.is_summary_due() { self.prepare_summary_round(log, now_ms).map(Some) } else { Ok(None) };
+            let is_summary_due = self.is_summary_due() && !self.is_erasing();
+            return if is_summary_due { self.prepare_summary_round(log, now_ms).map(Some) } else { Ok(None) };
         }
         self.now_ms = now_ms;
         let mut overlay = Overlay::new(log, self.epoch, now_ms)?;

@@ -1,5 +1,7 @@
 //! Removes members, and decides which removed devices erase their stores.
 
+use std::collections::BTreeSet;
+
 use homestate_core::{
     DeviceId, Error, Principal, Result, Role, enrollment,
     erasure::Response,
@@ -36,24 +38,32 @@ impl Evaluator<'_> {
         Ok(if self.household.erasure.has_jobs { Response::Running } else { Response::Erased })
     }
 
-    /// A later member with the same name is in none of them.
+    /// A later member with the same name is in none of them. A key may precede its scope's record, which waits for the archive
+    /// or was lost by a restore.
     fn shrink_audiences(&mut self, member: &str) -> Result<()> {
         let overlay = &mut self.overlay;
-        for ScopeRecord { id, members, .. } in scope::list_scopes(overlay)? {
-            let remaining = Vec::from_iter(members.iter().filter(|other| *other != member).cloned());
-            if remaining == members {
+        let mut ids = BTreeSet::from_iter(scope::list_scopes(overlay)?.iter().map(|record| record.id));
+        for item in overlay.list_items(SystemKey::ScopeKey.get_prefix(), None, usize::MAX)? {
+            ids.extend(system::decode_item::<StoredScopeKey>(&item, |first, _| first)?.map(|stored| stored.record.id));
+        }
+        for id in ids {
+            let (logged, stored_key) = (scope::get_scope(overlay, id)?, StoredScopeKey::load(overlay, id)?);
+            let record = logged.as_ref().or(stored_key.as_ref().map(|stored| &stored.record));
+            let Some(mut record) = record.filter(|record| record.members.iter().any(|other| other == member)).cloned()
+            else {
                 continue;
-            } else if remaining.is_empty() {
+            };
+            record.members.retain(|other| other != member);
+            if record.members.is_empty() {
                 self.household.erasure.start_scope_deletion(overlay, id)?;
                 continue;
             }
-            // A listed record may have another name than the stored one.
-            let Some(stored) = scope::get_scope(overlay, id)? else { continue };
-            let record = ScopeRecord { members: remaining, ..stored };
-            overlay.run_transaction(DeviceId::CLOUD, |overlay| {
-                system::write_value(overlay, &ScopeRecord::build_key(id), &record)
-            })?;
-            if let Some(stored_key) = StoredScopeKey::load(overlay, id)? {
+            if logged.is_some() {
+                overlay.run_transaction(DeviceId::CLOUD, |overlay| {
+                    system::write_value(overlay, &ScopeRecord::build_key(id), &record)
+                })?;
+            }
+            if let Some(stored_key) = stored_key {
                 let value = system::encode_value(&StoredScopeKey { record, ..stored_key })?;
                 overlay.replace_authority_only_item(&StoredScopeKey::build_key(id), Some(value))?;
             }

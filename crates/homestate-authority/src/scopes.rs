@@ -56,13 +56,17 @@ impl Evaluator<'_> {
 
     fn create_scope(&mut self, principal: &Principal, record: ScopeRecord) -> Result<Response> {
         record.validate()?;
+        if self.household.erasure.has_jobs {
+            // This round has started an erasure, which may be of the scope. The sender repeats the request.
+            return Ok(Response::KeyStored);
+        }
         if DeletedScope::load(&mut self.overlay, record.id)?.is_some() {
             return Err(Error::NotFound(format!("scope {:?}, which was deleted", record.name)));
         }
         let scopes = scope::list_scopes(&mut self.overlay)?;
         let has_name = |known: &&ScopeRecord| known.name.split('~').next() == Some(&record.name);
         if let Some(known) = scopes.iter().find(|known| known.id == record.id || has_name(known)) {
-            return match *known == (ScopeRecord { id: known.id, ..record }) {
+            return match known.descends_from(&record) || *known == (ScopeRecord { id: known.id, ..record }) {
                 true => Ok(Response::Created(known.clone())),
                 false => Err(Error::InvalidInput(format!("scope {:?} exists with another audience", known.name))),
             };
@@ -74,6 +78,10 @@ impl Evaluator<'_> {
             match StoredScopeKey::load(&mut self.overlay, record.id)? {
                 None => self.store_scope_key(&record)?,
                 Some(stored) if stored.record == record => {}
+                Some(stored) if stored.record.descends_from(&record) => {
+                    let cause = format!("a member of scope {:?} was removed during its creation", record.name);
+                    return Err(Error::InvalidInput(cause));
+                }
                 Some(_) => return Err(Error::InvalidInput(format!("scope id {} is in use", record.id))),
             }
             let position = StoredScopeKey::find_position(&mut self.overlay, record.id)?;

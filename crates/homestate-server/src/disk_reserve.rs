@@ -5,7 +5,7 @@
 //! allowance shrinks with the free space, and is 0 at half of the reserve. Deletes and the gate get a little more.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io,
     sync::{
         Arc,
@@ -16,10 +16,11 @@ use std::{
 
 use homestate_authority::SYSTEM_ALLOWANCE_BYTES;
 use homestate_consensus::ShardId;
-use homestate_core::HouseholdId;
+use homestate_core::{HouseholdId, record::Append, system::SystemKey};
 use homestate_storage::FreeSpace;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use tokio::sync::Notify;
 
 use crate::Node;
 
@@ -35,6 +36,7 @@ pub struct DiskReserve {
     /// False while `state` is empty, so that a round takes no lock.
     is_short: AtomicBool,
     state: Mutex<State>,
+    erasure_step_applied: Notify,
 }
 
 #[derive(Debug, Default)]
@@ -46,6 +48,10 @@ struct State {
     shard_allowances: BTreeMap<ShardId, u64>,
     /// What each household has added during this shortage.
     added_bytes: FxHashMap<HouseholdId, u64>,
+    /// The size of each erasing household at its first step during this shortage.
+    initial_erasure_bytes: FxHashMap<HouseholdId, u64>,
+    /// The households with an erasure step whose space has yet to be freed.
+    erasing_households: BTreeSet<HouseholdId>,
 }
 
 impl State {
@@ -72,6 +78,47 @@ impl DiskReserve {
         }
     }
 
+    /// Returns the size of the next step of an erasure, or `None` if disk space does not limit it. `read_stored_bytes` returns
+    /// the size of `household`, or `None` if it is not known to be erasing.
+    ///
+    /// Below half of the reserve an erasure continues only while its steps free as much as they add.
+    pub(crate) fn get_erasure_allowance(
+        &self,
+        household: HouseholdId,
+        read_stored_bytes: impl FnOnce() -> Option<u64>,
+    ) -> Option<u64> {
+        let stored_bytes = self.is_short.load(Relaxed).then(read_stored_bytes)?;
+        let mut state = self.state.lock();
+        let shard_bytes = state.get_shard_allowance(household.shard)?;
+        let grown_bytes = match stored_bytes {
+            Some(bytes) => bytes.saturating_sub(*state.initial_erasure_bytes.entry(household).or_insert(bytes)),
+            None => {
+                state.initial_erasure_bytes.remove(&household);
+                0
+            }
+        };
+        let usable_bytes = state.usable_bytes.unwrap_or(u64::MAX) / ALLOWANCE_DIVISOR;
+        Some(shard_bytes.max(SYSTEM_ALLOWANCE_BYTES.saturating_sub(grown_bytes).min(usable_bytes)))
+    }
+
+    pub(crate) fn is_paced_erasure_step(&self, append: &Append) -> bool {
+        let jobs_key = SystemKey::ErasureJobs.get_key();
+        self.is_short.load(Relaxed) && append.records.iter().any(|record| record.batch.keys.may_contain(jobs_key))
+    }
+
+    pub(crate) fn record_erasure_step(&self, household: Option<HouseholdId>) {
+        if let Some(household) = household {
+            self.state.lock().erasing_households.insert(household);
+            self.erasure_step_applied.notify_one();
+        }
+    }
+
+    /// Returns the households of the steps that were recorded since the last call.
+    pub(crate) async fn wait_for_erasure_steps(&self) -> BTreeSet<HouseholdId> {
+        self.erasure_step_applied.notified().await;
+        std::mem::take(&mut self.state.lock().erasing_households)
+    }
+
     pub(crate) fn get_own_allowance(&self) -> Option<u64> {
         self.state.lock().own_allowance_bytes
     }
@@ -89,7 +136,7 @@ impl DiskReserve {
         update(&mut state);
         let is_short = state.own_allowance_bytes.is_some() || !state.shard_allowances.is_empty();
         if self.is_short.swap(is_short, Relaxed) && !is_short {
-            state.added_bytes = FxHashMap::default();
+            (state.added_bytes, state.initial_erasure_bytes) = Default::default();
         }
     }
 }
@@ -152,5 +199,16 @@ mod tests {
         assert_eq!(list_allowances(), [None; 3]);
         reserve.set_shard_allowances([(1, 100)].into());
         assert_eq!(list_allowances(), [Some(100), Some(100), None]);
+    }
+
+    #[test]
+    fn erasure_below_half_of_the_reserve_continues_while_it_frees_what_it_adds() {
+        let (reserve, household) = (DiskReserve::default(), HouseholdId { shard: 1, suffix: 1 });
+        let get_allowance = |stored_mib: u64| reserve.get_erasure_allowance(household, || Some(stored_mib << 20));
+        assert_eq!(get_allowance(100), None);
+        reserve.set_shard_allowances([(1, 0)].into());
+        assert_eq!([100, 101, 99].map(get_allowance), [SYSTEM_ALLOWANCE_BYTES, 0, SYSTEM_ALLOWANCE_BYTES].map(Some));
+        reserve.set_shard_allowances([(1, 5000)].into());
+        assert_eq!(get_allowance(110), Some(5000));
     }
 }

@@ -228,6 +228,7 @@ fn start_node(config: Config, secrets: NodeSecrets, worker_count: usize) -> Resu
     tokio::spawn(crate::archive::supervise_archive(node.clone()));
     tokio::spawn(crate::events::follow_progress(node.clone()));
     tokio::spawn(crate::erasure::clear_shards(node.clone(), expired_indexes));
+    tokio::spawn(crate::erasure::reclaim_space(node.clone()));
     tokio::spawn(crate::admin::replicate_external_ids(node.clone()));
     tokio::spawn(crate::admin::run_backup_schedule(node.clone()));
     tokio::spawn(settings::push_directives(node.clone()));

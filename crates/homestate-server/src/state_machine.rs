@@ -86,10 +86,14 @@ impl StateMachine for StorageStateMachine {
             match (!data.is_empty()).then(|| Entry::decode(data)).transpose()? {
                 None => self.storage.advance(shard, *index),
                 Some(Entry::Append { household, append }) => {
+                    let is_step = self.disk_reserve.is_paced_erasure_step(&append);
                     self.storage.apply(shard, *index, household, append)?;
+                    self.disk_reserve.record_erasure_step(is_step.then_some(household));
                 }
                 Some(Entry::AppendWithEvents { household, append, events, time_ms }) => {
+                    let is_step = self.disk_reserve.is_paced_erasure_step(&append);
                     self.storage.apply_with_events(*index, household, append, events, time_ms)?;
+                    self.disk_reserve.record_erasure_step(is_step.then_some(household));
                 }
                 Some(Entry::RestoreBatch(entries)) => _ = self.storage.apply_restores(shard, *index, entries),
                 Some(Entry::DeleteHousehold { household }) => {

@@ -57,13 +57,15 @@ impl Device {
         Ok(())
     }
 
-    /// As [`Self::erase`], for the whole scope `name` and its key. Only a member of its audience may.
+    /// As [`Self::erase`], for the whole scope `name` and its key. Only a member of its audience may, and for a
+    /// shared scope only an owner.
     ///
     /// A device keeps its unsent writes to the scope: see [`crate::Store::list_kept_writes`].
     pub async fn delete_scope(&self, name: &str) -> Result<()> {
         let record = self.list_scopes()?.into_iter().find(|record| record.name == name);
         let record = record.ok_or_else(|| core::Error::NotFound(format!("scope {name:?}")))?;
-        self.run_erasure(Request::DeleteScope(record.id)).await
+        let id = self.get_random().generate_u64();
+        self.run_erasure(Request::DeleteNamedScope { id, name: record.name, scope: Some(record.id) }).await
     }
 
     /// Removes the devices and invites of `member`, and deletes the scopes that have no other member. Online, and for

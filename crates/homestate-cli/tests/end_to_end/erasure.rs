@@ -459,3 +459,78 @@ fn replicas_and_witnesses_clear_an_erasure_and_a_deleted_household_by_themselves
     fixture.run_admin_command(&["household", "delete", "--yes", "--household", &fixture.household]);
     wait_until("no node has the household's event", || count_nodes(&nodes, "marked-request") == 0);
 }
+
+#[test]
+fn only_an_owner_or_the_service_removes_all_of_a_shared_scope() {
+    let fixture = Fixture::start();
+    let [laptop, _, child] = join_family(&fixture);
+    laptop.call(&["scope", "create", "documents", "--member=cloud"]);
+    for options in [&["--scope=documents"][..], &[]] {
+        laptop.call(&[&["put", "passport", "C01X00T47"], options].concat());
+    }
+    sync_devices(&[&laptop, &child]);
+    for arguments in
+        [&["scope", "delete", "documents"][..], &["erase", "--all", "--scope=documents"], &["erase", "--all"]]
+    {
+        child.run(arguments).expect_error("only an owner");
+    }
+    laptop.call(&["sync"]);
+    assert_eq!([count_items(&laptop, &["--scope=documents"]), count_items(&laptop, &[])], [1, 1]);
+    child.call(&["erase", "pass", "--scope=documents"]);
+    child.call(&["scope", "create", "diary", "--member=jonas"]);
+    child.call(&["erase", "--all", "--scope=diary"]);
+    child.call(&["scope", "delete", "diary"]);
+    build_client(&fixture, 0, &fixture.household).post("scope/delete", json!({ "name": "documents" }));
+    laptop.call(&["erase", "--all"]);
+}
+
+#[test]
+fn stale_device_does_not_report_the_deletion_of_a_recreated_scope() {
+    let fixture = Fixture::start();
+    let [laptop, phone, _] = join_family(&fixture);
+    laptop.call(&["scope", "delete", "gifts"]);
+    laptop.call(&["scope", "create", "gifts"]);
+    phone.run(&["scope", "delete", "gifts", "--wait"]).expect_error("created again");
+    sync_devices(&[&laptop, &phone]);
+    laptop.call(&["list", "", GIFTS]);
+    phone.call(&["scope", "delete", "gifts"]);
+}
+
+#[test]
+fn leader_change_during_a_wait_repeats_no_erasure_and_ends_no_wait() {
+    let mut fixture = Fixture::start();
+    let [phone] = fixture.join_owners(["phone"]);
+    phone.call(&["scope", "create", "gifts", "--member=cloud"]);
+    phone.call(&["put", "health/old", "forget"]);
+    phone.call(&["sync"]);
+    let household = fixture.household.clone();
+    let read_leader = |fixture: &Fixture| {
+        fixture.run_admin_command(&["household", "inspect", "--household", &household])["leader"].as_u64().unwrap()
+    };
+    let (leader, shard) = (read_leader(&fixture), household.split('-').next().unwrap());
+    let (successor, absent) = (leader % 3 + 1, (leader + 1) % 3 + 1);
+    fixture.cluster.kill_node(absent as NodeId).unwrap();
+    // One request arrives at the leader, and the other is forwarded.
+    let requests =
+        [(leader, "scope/delete", json!({ "name": "gifts" })), (successor, "erase", json!({ "prefix": "health/" }))];
+    let waits = requests.map(|(node, operation, mut body)| {
+        (body["wait"], body["timeout_s"]) = (json!(true), json!(300));
+        let client = build_client(&fixture, node as usize - 1, &household);
+        std::thread::spawn(move || client.post(operation, body))
+    });
+    wait_until("the phone has both erasures", || {
+        phone.call(&["sync"]);
+        count_items(&phone, &[]) == 0 && phone.call(&["scope", "list"])["scopes"] == json!([])
+    });
+    phone.call(&["scope", "create", "gifts", "--member=cloud"]);
+    phone.call(&["put", "health/allergy", "penicillin"]);
+    phone.call(&["sync"]);
+    let nodes = format!("--nodes={successor},{leader},{absent}");
+    fixture.run_admin_command(&["cluster", "move-shard", "--shard", shard, &nodes]);
+    wait_until("the leader has changed", || read_leader(&fixture) == successor);
+    fixture.cluster.start_node(absent as NodeId).unwrap();
+    waits.into_iter().for_each(|wait| assert_eq!(wait.join().unwrap(), json!({ "cloud_files_cleared": true })));
+    phone.call(&["sync"]);
+    assert_eq!(phone.get_values("health/allergy"), ["penicillin"]);
+    phone.call(&["list", "", GIFTS]);
+}

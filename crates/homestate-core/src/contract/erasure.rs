@@ -5,13 +5,17 @@ use std::collections::BTreeSet;
 
 use super::{
     ACTION_PREFIX, ActionId, ActionRecord, Cause, Decision, HoldIndex, Reason, Submission, get_policy, get_record,
-    get_record_or_hold, hold::get_content, outbox, permit::skip_stopped_effect, resume::refuse_action, success_writes,
-    watch, write_record,
+    get_record_or_hold,
+    hold::{get_content, set_index_entries},
+    outbox,
+    permit::skip_stopped_effect,
+    resume::store_group_refusal,
+    success_writes, watch, write_record,
 };
 use crate::{
     Error, Position, Principal, Result,
     delegation::Delegation,
-    erasure::{DeletedScope, Erasures},
+    erasure::{self, DeletedScope, ErasedWrites, Erasures},
     item::Item,
     limits,
     model::lost_report::LOST_REPORT_PREFIX,
@@ -60,39 +64,32 @@ impl ErasedRange<'_> {
     }
 
     fn clear_record(&self, id: &ActionId, mut record: ActionRecord) -> ActionRecord {
-        record.details.erase(|name| self.has_name(name), self.has_action(id));
-        let cause = match &mut record.decision {
-            Decision::Held(hold) => Some(&mut hold.cause),
-            Decision::Refused(cause) => Some(cause),
-            Decision::Committed(commit) => {
-                commit.result.take_if(|_| self.has_action(id));
-                if self.has_action(id) && commit.is_pending() {
+        if self.has_action(id) {
+            record.details.erase(|_| false, true);
+            if let Some(commit) = record.get_commit_mut() {
+                commit.result = None;
+                if commit.is_pending() {
                     commit.stop_cause.get_or_insert_with(|| self.build_cause(&ReadSet::default()));
                 }
-                commit.stop_cause.as_mut()
-            }
-        };
-        if let Some(cause) = cause {
-            cause.erase_keys(|key| self.has_name(key));
-            // A detail quotes keys with `{:?}`.
-            let quoted_prefix = format!("{:?}", self.prefix);
-            if cause.detail.contains(&quoted_prefix[..quoted_prefix.len() - 1]) {
-                cause.detail.clear();
             }
         }
-        record
-    }
-
-    /// An invalid version counts as clear, because its error would repeat in each round.
-    fn is_record_clear(&self, id: &ActionId, item: &Item) -> bool {
-        let mut records = item.iter_values().filter_map(|value| system::decode_value::<ActionRecord>(value).ok());
-        records.all(|record| self.clear_record(id, record.clone()) == record)
+        // A detail quotes keys with `{:?}`.
+        let quoted_prefix = format!("{:?}", self.prefix);
+        clear_names(
+            record,
+            |name| self.has_name(name),
+            |detail| detail.contains(&quoted_prefix[..quoted_prefix.len() - 1]),
+        )
     }
 
     /// Ends the held actions and stops the pending effects that name an erased key. Returns `false` if the transaction has no
     /// room for all.
     pub fn clear_pending_actions(&self, context: &mut Context<'_>) -> Result<bool> {
+        let mut refused_ids = Vec::new();
         for id in HoldIndex::load(context.transaction)?.iter_ids() {
+            if !context.transaction.has_capacity() {
+                break;
+            }
             let Some(content) = get_content(context.transaction, id)? else { continue };
             let submission = &content.submission;
             let is_erased = self.has_action(id)
@@ -101,8 +98,12 @@ impl ErasedRange<'_> {
             if is_erased
                 && let Some(record) = get_record_or_hold(context.transaction, id)?.filter(ActionRecord::is_held)
             {
-                refuse_action(context, id, record, self.build_cause(&submission.reads))?;
+                store_group_refusal(context, id, record, self.build_cause(&submission.reads), &mut refused_ids)?;
             }
+        }
+        set_index_entries(context, refused_ids.iter().map(|id| (id, None)))?;
+        if !context.transaction.has_capacity() {
+            return Ok(false);
         }
         for (id, cause) in outbox::clear_effects(context.transaction, self)? {
             if let Some(mut record) = get_record(context.transaction, &id)? {
@@ -116,9 +117,12 @@ impl ErasedRange<'_> {
         }
         for item in context.transaction.list_items(LOST_REPORT_PREFIX, None, usize::MAX)? {
             if let Some(id) = ActionId::parse_prefixed_key(LOST_REPORT_PREFIX, &item.key)
-                && !self.is_record_clear(&id, &item)
+                && !is_item_clear(&item, |record| self.clear_record(&id, record))
                 && let Some(record) = system::decode_item(&item, ActionRecord::merge)?
             {
+                if !context.transaction.has_capacity() {
+                    return Ok(false);
+                }
                 system::write_value(context.transaction, &item.key, &self.clear_record(&id, record))?;
             }
         }
@@ -128,30 +132,88 @@ impl ErasedRange<'_> {
 
     /// Clears the records that follow `after_key`, and advances it. Returns whether none is left.
     pub fn clear_records(&self, context: &mut Context<'_>, after_key: &mut Option<String>) -> Result<bool> {
-        for _ in 0..MAX_STEP_PAGE_COUNT {
-            let items = context.transaction.list_items(ACTION_PREFIX, after_key.as_deref(), PAGE_SIZE)?;
-            let (is_last_page, mut has_written) = (items.len() < PAGE_SIZE, false);
-            for item in items {
-                if let Some(id) = ActionId::parse_key(&item.key).filter(|id| !self.is_record_clear(id, &item))
-                    && let Some(record) = get_record_or_hold(context.transaction, &id)?
-                {
-                    if !context.transaction.has_capacity() {
-                        return Ok(false);
-                    }
-                    let record = self.clear_record(&id, record);
-                    write_record(context.transaction, &id, &record)?;
-                    skip_stopped_effect(context, &id, record)?;
-                    has_written = true;
-                }
-                *after_key = Some(item.key);
-            }
-            // Each listing costs more with each write of the round.
-            if is_last_page || has_written {
-                return Ok(is_last_page);
-            }
-        }
-        Ok(false)
+        rewrite_records(context, after_key, |id, _, record| self.clear_record(id, record))
     }
+
+    /// As [`Self::clear_records`], for erasures of which a store has reported only the record. Later actions keep their keys.
+    pub fn clear_reported_records(
+        context: &mut Context<'_>,
+        erased: &ErasedWrites,
+        after_key: &mut Option<String>,
+    ) -> Result<bool> {
+        rewrite_records(context, after_key, |_, item, record| {
+            // A restore rewrites the records of unfinished actions, so that only their time shows what they precede.
+            let submitted_at_ms =
+                record.details.trail.as_ref().and_then(|trail| Some(trail.decode_header()?.submitted_at_ms));
+            let is_erased = |name: &str| {
+                item.versions.iter().any(|live| erased.contains(name, live.version, live.position))
+                    || submitted_at_ms.is_some_and(|time_ms| erased.has_erasure_after(name, time_ms))
+            };
+            clear_names(record, is_erased, |detail| {
+                detail.match_indices('"').any(|(index, _)| is_erased(&detail[index + 1..]))
+            })
+        })
+    }
+}
+
+/// Removes the keys and prefixes that `is_erased` accepts, and the detail of the cause if it `has_erased_name`.
+fn clear_names(
+    mut record: ActionRecord,
+    is_erased: impl Fn(&str) -> bool,
+    has_erased_name: impl Fn(&str) -> bool,
+) -> ActionRecord {
+    let is_erased = |name: &str| !name.starts_with(crate::delegation::READ_PREFIX) && is_erased(name);
+    record.details.erase(is_erased, false);
+    let cause = match &mut record.decision {
+        Decision::Held(hold) => Some(&mut hold.cause),
+        Decision::Refused(cause) => Some(cause),
+        Decision::Committed(commit) => commit.stop_cause.as_mut(),
+    };
+    if let Some(cause) = cause {
+        cause.erase_keys(is_erased);
+        if has_erased_name(&cause.detail) {
+            cause.detail.clear();
+        }
+    }
+    record
+}
+
+/// An invalid version counts as clear, because its error would repeat in each round.
+fn is_item_clear(item: &Item, clear: impl Fn(ActionRecord) -> ActionRecord) -> bool {
+    let mut records = item.iter_values().filter_map(|value| system::decode_value::<ActionRecord>(value).ok());
+    records.all(|record| clear(record.clone()) == record)
+}
+
+/// Applies `clear` to the records that follow `after_key`, and advances it. Returns whether none is left.
+fn rewrite_records(
+    context: &mut Context<'_>,
+    after_key: &mut Option<String>,
+    clear: impl Fn(&ActionId, &Item, ActionRecord) -> ActionRecord,
+) -> Result<bool> {
+    for _ in 0..MAX_STEP_PAGE_COUNT {
+        let items = context.transaction.list_items(ACTION_PREFIX, after_key.as_deref(), PAGE_SIZE)?;
+        let (is_last_page, mut has_written) = (items.len() < PAGE_SIZE, false);
+        for item in items {
+            if let Some(id) =
+                ActionId::parse_key(&item.key).filter(|id| !is_item_clear(&item, |record| clear(id, &item, record)))
+                && let Some(record) = get_record_or_hold(context.transaction, &id)?
+            {
+                if !context.transaction.has_capacity() {
+                    return Ok(false);
+                }
+                let record = clear(&id, &item, record);
+                write_record(context.transaction, &id, &record)?;
+                skip_stopped_effect(context, &id, record)?;
+                has_written = true;
+            }
+            *after_key = Some(item.key);
+        }
+        // Each listing costs more with each write of the round.
+        if is_last_page || has_written {
+            return Ok(is_last_page);
+        }
+    }
+    Ok(false)
 }
 
 pub fn is_in_deleted_scope(view: &mut dyn ItemView, request_id: &str) -> Result<bool> {
@@ -224,5 +286,8 @@ pub fn check_erasure_permission(
         policy.find_write_violation(principal, name, true).or_else(find_delegated_violation)
     });
     let violation = violation.or(scope::find_write_violation(view, principal, prefix)?);
-    violation.map_or(Ok(()), |description| Err(Error::PermissionDenied(description)))
+    violation.map_or(Ok(()), |description| Err(Error::PermissionDenied(description)))?;
+    let id = ScopeId::from_key(prefix);
+    let is_whole_scope = prefix == id.map(|id| id.build_prefix()).unwrap_or_default();
+    if is_whole_scope { erasure::check_whole_scope_permission(principal, id) } else { Ok(()) }
 }

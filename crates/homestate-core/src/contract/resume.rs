@@ -155,10 +155,20 @@ pub fn postpone_action(context: &mut Context<'_>, id: &ActionId) -> Result<()> {
     hold::set_index_entry(context, id, entry.map(|entry| IndexEntry { condition: Condition::Submitter, ..entry }))
 }
 
-/// Ends the holds and the unclaimed effects of a removed device.
+/// Ends the holds and the unclaimed effects of a removed device. Those for which the transaction has no room become overdue,
+/// so that the next rounds end them.
 pub(super) fn resume_actions_of(context: &mut Context<'_>, device: DeviceId) -> Result<()> {
     let index = HoldIndex::load(context.transaction)?;
-    index.iter_ids().filter(|id| id.device == device).try_for_each(|id| resume_action(context, id))
+    for id in index.iter_ids().filter(|id| id.device == device) {
+        if !context.transaction.has_capacity() {
+            let (index, now_ms) = (HoldIndex::load(context.transaction)?, context.now_ms);
+            let remainder = index.0.iter().filter(|(id, _)| id.device == device);
+            let overdue = remainder.map(|(id, entry)| (id, Some(IndexEntry { expires_at_ms: now_ms, ..*entry })));
+            return hold::set_index_entries(context, overdue);
+        }
+        resume_action(context, id)?;
+    }
+    Ok(())
 }
 
 /// Ends the hold or the unclaimed effect of `id` if it has expired, which an inactive household has not noticed.
@@ -208,13 +218,27 @@ pub(super) fn refuse_action(
     record: ActionRecord,
     cause: Cause,
 ) -> Result<ActionRecord> {
-    let (members, mut ids) = (list_held_members(context, id)?, vec![id.clone()]);
+    let mut ids = Vec::new();
+    let record = store_group_refusal(context, id, record, cause, &mut ids)?;
+    hold::set_index_entries(context, ids.iter().map(|id| (id, None))).map(|()| record)
+}
+
+/// As [`refuse_action`], but the caller removes the index entries. It adds the refused actions to `ids`.
+pub(super) fn store_group_refusal(
+    context: &mut Context<'_>,
+    id: &ActionId,
+    record: ActionRecord,
+    cause: Cause,
+    ids: &mut Vec<ActionId>,
+) -> Result<ActionRecord> {
+    let members = list_held_members(context, id)?;
     let record = store_refusal(context, id, record, cause)?;
+    ids.push(id.clone());
     for (member_id, member) in members {
         store_refusal(context, &member_id, member, build_group_failure(&id.request_id))?;
         ids.push(member_id);
     }
-    hold::set_index_entries(context, ids.iter().map(|id| (id, None))).map(|()| record)
+    Ok(record)
 }
 
 fn store_refusal(

@@ -5,9 +5,13 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Erasure, RECORD_PREFIX};
+use super::{
+    Erasure, RECORD_PREFIX,
+    records::{BranchHash, iter_branch_hashes},
+};
 use crate::{
     Position, Result, Version,
+    item::Item,
     knowledge::{EpochHistory, VersionVector},
     system::{self, SystemValue},
     view::ItemView,
@@ -24,11 +28,25 @@ pub struct ErasureExtent {
     /// The end of the erasure's log, and its last epochs. They identify the writes that a restore has kept.
     position: Position,
     epochs: EpochHistory,
-    /// The last versions of the actors that wrote last. They identify the writes that a restore has lost.
+    /// The last versions of the actors that wrote last, and of those that wrote under the prefix. They identify the writes that
+    /// a restore has lost.
     versions: VersionVector,
+    /// One for each `/` of the prefix. It is a trailer, which the records of release 0.4.0 lack.
+    #[serde(skip)]
+    pub(super) branches: Option<Vec<BranchHash>>,
 }
 
-impl SystemValue for ErasureExtent {}
+impl SystemValue for ErasureExtent {
+    fn append_trailer(&self, bytes: &mut Vec<u8>) -> Result<()> {
+        bytes.extend(self.branches.as_ref().map(postcard::to_stdvec).transpose()?.unwrap_or_default());
+        Ok(())
+    }
+
+    fn decode_current(document: &[u8]) -> Result<Self> {
+        let (extent, trailer): (Self, _) = postcard::take_from_bytes(document)?;
+        Ok(Self { branches: (!trailer.is_empty()).then(|| postcard::from_bytes(trailer)).transpose()?, ..extent })
+    }
+}
 
 impl ErasureExtent {
     /// `actors` has each actor's last version with its position, in the log that ends at `position`.
@@ -41,7 +59,18 @@ impl ErasureExtent {
         epochs.retain_recent(position, MAX_EPOCH_COUNT);
         actors.sort_unstable();
         let versions = actors.into_iter().rev().take(MAX_ACTOR_COUNT).map(|(_, version)| version).collect();
-        Self { erasure, position, epochs, versions }
+        Self { erasure, position, epochs, versions, branches: None }
+    }
+
+    /// Adds the last write of each actor under the prefix.
+    pub fn with_authors(mut self, authors: &VersionVector) -> Self {
+        self.versions.extend(authors.iter());
+        self
+    }
+
+    /// `prefix` is the erased one, in its stored form.
+    pub fn with_branches(self, prefix: &str) -> Self {
+        Self { branches: Some(iter_branch_hashes(self.erasure.salt, prefix).collect()), ..self }
     }
 
     pub fn get_salt(&self) -> u64 {
@@ -55,31 +84,39 @@ impl ErasureExtent {
     }
 }
 
-/// The extents of a log's erasures, each with the end of what its log shares with this one.
+/// The extents of a log's erasures, each with the end of what its log shares with this one, and the time of its record.
 #[derive(Debug, Default)]
-pub struct ErasedWrites(Vec<(ErasureExtent, Position)>);
+pub struct ErasedWrites(Vec<(ErasureExtent, Position, i64)>);
 
 impl ErasedWrites {
     /// `epochs` are those of `view`. Without them the result identifies writes only by their versions.
     pub fn load(view: &mut (impl ItemView + ?Sized), epochs: Option<&EpochHistory>) -> Result<Self> {
-        let items = view.list_items(RECORD_PREFIX, None, usize::MAX)?;
-        // A decoding error would repeat in each round of a merge, and block the household.
-        let extents =
-            items.iter().flat_map(|item| item.iter_values()).filter_map(|value| system::decode_value(value).ok());
-        let add_position = |extent: ErasureExtent| {
+        Ok(Self::from_items(&view.list_items(RECORD_PREFIX, None, usize::MAX)?, epochs))
+    }
+
+    /// As [`Self::load`], for the records among `items`.
+    pub fn from_items(items: &[Item], epochs: Option<&EpochHistory>) -> Self {
+        let extents = items.iter().flat_map(|item| &item.versions).filter_map(|live| {
+            // A decoding error would repeat in each round of a merge, and block the household.
+            let extent: ErasureExtent = system::decode_value(live.value.as_ref()?).ok()?;
             let position = epochs.map_or(0, |epochs| extent.find_shared_position(epochs));
-            (extent, position)
-        };
-        Ok(Self(extents.map(add_position).collect()))
+            Some((extent, position, live.timestamp_ms))
+        });
+        Self(extents.collect())
+    }
+
+    /// Reports whether the stored `key` was erased after `time_ms`.
+    pub fn has_erasure_after(&self, key: &str, time_ms: i64) -> bool {
+        self.0.iter().any(|(extent, _, erased_at_ms)| time_ms < *erased_at_ms && extent.erasure.has_key(key))
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &ErasureExtent> {
-        self.0.iter().map(|(extent, _)| extent)
+        self.0.iter().map(|(extent, ..)| extent)
     }
 
     /// Reports whether an erasure of the stored `key` has followed its write `version`, which may have a `position`.
     pub fn contains(&self, key: &str, version: Version, position: Option<Position>) -> bool {
-        self.0.iter().any(|(extent, shared_position)| {
+        self.0.iter().any(|(extent, shared_position, _)| {
             (extent.versions.contains(version) || position.is_some_and(|position| position <= *shared_position))
                 && extent.erasure.has_key(key)
         })
@@ -117,7 +154,7 @@ mod tests {
         let actors = Vec::from_iter((1..=300).map(|actor| (actor, build_version(actor))));
         let extent = ErasureExtent::new(Erasure::new(7, "a"), 300, EpochHistory::default(), actors);
         assert_eq!(system::decode_value(&system::encode_value(&extent).unwrap()), Ok(Erasure::new(7, "a")));
-        let erased = ErasedWrites(vec![(extent, 0)]);
+        let erased = ErasedWrites(vec![(extent, 0, 0)]);
         let later = Version { sequence: 6, ..build_version(300) };
         let writes = [("ab", build_version(300)), ("b", build_version(300)), ("ab", later), ("ab", build_version(1))];
         assert_eq!(writes.map(|(key, version)| erased.contains(key, version, None)), [true, false, false, false]);

@@ -16,7 +16,7 @@ pub use self::{
     scopes::{DeletedScope, list_deleted_scopes},
 };
 use crate::{
-    Position, Result,
+    DeviceId, Error, Position, Principal, Result, Role,
     scope_id::ScopeId,
     system::{self, SystemKey},
     view::{ItemView, Transaction},
@@ -48,6 +48,14 @@ pub enum Request {
         prefix: String,
         allowed_prefixes: Vec<String>,
     },
+    /// As [`Self::DeleteScope`], for the `scope` that the sender knows as `name`, if any. It fails if that is deleted and
+    /// another scope has the name.
+    DeleteNamedScope {
+        /// As in [`Self::Erase`].
+        id: u64,
+        name: String,
+        scope: Option<ScopeId>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -60,6 +68,17 @@ pub enum Response {
         /// Says which node's files may still hold what was erased through `horizon`. The node's driver determines it.
         remainder: Option<String>,
     },
+}
+
+/// Fails unless `principal`, which is in the audience of the scope `id`, may delete or erase all of it. `None` is the default scope.
+pub fn check_whole_scope_permission(principal: &Principal, id: Option<ScopeId>) -> Result<()> {
+    if id.is_some_and(|id| id.is_private()) || principal.role == Role::Owner || principal.device == DeviceId::CLOUD {
+        return Ok(());
+    }
+    Err(Error::PermissionDenied(format!(
+        "only an owner or the cloud service may delete a shared scope or erase all of it, and member {:?} is no owner",
+        principal.member
+    )))
 }
 
 /// Returns the position of the horizon, [`Position::MAX`] if a rewind has taken it, or 0 if the household has never erased.

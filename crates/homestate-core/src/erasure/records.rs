@@ -1,11 +1,13 @@
 //! The records of a household's erasures. Each has a prefix's length and salted hash, and never the prefix.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::OnceLock};
 
+use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
+use super::ErasureExtent;
 use crate::{
     Position, Result, Version,
     scope_id::{KEY_PREFIX_BYTES, ScopeId},
@@ -18,6 +20,8 @@ use crate::{
 pub const RECORD_PREFIX: &str = "\0erasure/record/";
 
 type PrefixHash = [u8; 16];
+/// The start of the hash of a prefix through one of its `/`. It is short, so that it confirms no guess of that part.
+pub(super) type BranchHash = [u8; 2];
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Erasure {
@@ -26,8 +30,8 @@ pub struct Erasure {
     /// Of the stored prefix.
     byte_count: usize,
     hash: PrefixHash,
-    /// Two bytes of the hash of the prefix through its first `/`. They spare the listings of other prefixes.
-    branch: Option<[u8; 2]>,
+    /// Of the first `/`. It spares the listings of other prefixes. The [`ErasureExtent`] has those of all.
+    branch: Option<BranchHash>,
 }
 
 impl system::SystemValue for Erasure {}
@@ -43,15 +47,17 @@ fn hash_start(salt: u64, byte_count: usize, name: &str) -> Option<PrefixHash> {
     Some(hash_prefix(salt, name.as_bytes().get(..byte_count).filter(|_| is_in_scope)?))
 }
 
-fn hash_branch(salt: u64, prefix: &str) -> Option<[u8; 2]> {
+pub(super) fn iter_branch_hashes(salt: u64, prefix: &str) -> impl Iterator<Item = BranchHash> {
     let start = if ScopeId::from_key(prefix).is_some() { KEY_PREFIX_BYTES } else { 0 };
-    let [first, second, ..] = hash_prefix(salt, &prefix.as_bytes()[..=start + prefix[start..].find('/')?]);
-    Some([first, second])
+    prefix[start..].match_indices('/').map(move |(index, _)| {
+        let [first, second, ..] = hash_prefix(salt, &prefix.as_bytes()[..=start + index]);
+        [first, second]
+    })
 }
 
 impl Erasure {
     pub fn new(salt: u64, prefix: &str) -> Self {
-        let (hash, branch) = (hash_prefix(salt, prefix.as_bytes()), hash_branch(salt, prefix));
+        let (hash, branch) = (hash_prefix(salt, prefix.as_bytes()), iter_branch_hashes(salt, prefix).next());
         Self { salt, scope: ScopeId::from_key(prefix), byte_count: prefix.len(), hash, branch }
     }
 
@@ -63,7 +69,7 @@ impl Erasure {
     fn may_extend(&self, prefix: &str) -> bool {
         self.scope == ScopeId::from_key(prefix)
             && self.byte_count > prefix.len()
-            && hash_branch(self.salt, prefix).is_none_or(|branch| self.branch == Some(branch))
+            && iter_branch_hashes(self.salt, prefix).next().is_none_or(|branch| self.branch == Some(branch))
     }
 }
 
@@ -75,10 +81,31 @@ pub struct LoggedErasure {
     pub version: Version,
 }
 
+#[derive(Clone, Debug)]
+struct Record {
+    logged: LoggedErasure,
+    erasure: Erasure,
+    /// The encoded [`ErasureExtent`], or empty. Few lookups need its branches.
+    value: Bytes,
+    branches: OnceLock<Option<Vec<BranchHash>>>,
+}
+
+impl Record {
+    /// As [`Erasure::may_extend`], with the hashes of all branches if the record has them.
+    fn may_extend(&self, prefix: &str) -> bool {
+        let decode_branches = || system::decode_value::<ErasureExtent>(&self.value).ok()?.branches;
+        self.erasure.may_extend(prefix)
+            && self.branches.get_or_init(decode_branches).as_ref().is_none_or(|branches| {
+                let mut hashes = iter_branch_hashes(self.erasure.salt, prefix).enumerate();
+                hashes.all(|(index, hash)| branches.get(index) == Some(&hash))
+            })
+    }
+}
+
 /// A set of records. A lookup costs one hash for each length of a prefix.
 #[derive(Clone, Debug, Default)]
 pub struct Erasures {
-    records: Vec<(LoggedErasure, Erasure)>,
+    records: Vec<Record>,
     /// By salt and length, and then by hash: the last erasure of each prefix.
     prefixes: BTreeMap<(u64, usize), FxHashMap<PrefixHash, LoggedErasure>>,
 }
@@ -93,16 +120,20 @@ impl Erasures {
         for live in view.list_items(RECORD_PREFIX, None, usize::MAX)?.iter().flat_map(|item| &item.versions) {
             let logged = LoggedErasure { position: live.position.unwrap_or(Position::MAX), version: live.version };
             if let Some(value) = live.value.as_ref().filter(|_| logged.position > position) {
-                erasures.insert(logged, system::decode_value(value)?);
+                erasures.insert_record(logged, system::decode_value(value)?, value.clone());
             }
         }
         Ok(erasures)
     }
 
     pub fn insert(&mut self, logged: LoggedErasure, erasure: Erasure) {
+        self.insert_record(logged, erasure, Bytes::new());
+    }
+
+    fn insert_record(&mut self, logged: LoggedErasure, erasure: Erasure, value: Bytes) {
         let last = self.prefixes.entry((erasure.salt, erasure.byte_count)).or_default().entry(erasure.hash);
         last.and_modify(|last| *last = logged.max(*last)).or_insert(logged);
-        self.records.push((logged, erasure));
+        self.records.push(Record { logged, erasure, value, branches: OnceLock::new() });
     }
 
     pub fn is_empty(&self) -> bool {
@@ -120,7 +151,7 @@ impl Erasures {
 
     /// Returns every erasure of a prefix of `name`. It costs a hash for each record.
     pub fn iter_covering(&self, name: &str) -> impl Iterator<Item = LoggedErasure> {
-        self.records.iter().filter(move |(_, erasure)| erasure.has_key(name)).map(|(logged, _)| *logged)
+        self.records.iter().filter(move |record| record.erasure.has_key(name)).map(|record| record.logged)
     }
 
     /// Reports whether an erasure after `position` has a prefix of `name`.
@@ -132,7 +163,7 @@ impl Erasures {
     pub fn may_affect(&self, read: &Read, position: Position) -> bool {
         self.covers(read.get_name(), position)
             || matches!(&read.selector, Selector::Prefix(prefix)
-                if self.records.iter().any(|(logged, erasure)| logged.position > position && erasure.may_extend(prefix)))
+                if self.records.iter().any(|record| record.logged.position > position && record.may_extend(prefix)))
     }
 }
 
@@ -175,5 +206,18 @@ mod tests {
             assert_eq!(erasures.may_affect(&Read::for_prefix(prefix, false), 9), is_affected, "{prefix}");
         }
         assert!(!erasures.may_affect(&Read::for_prefix("notes/", false), 10));
+    }
+
+    #[test]
+    fn record_with_branches_spares_the_listing_of_a_sibling_and_one_without_does_not() {
+        let (prefix, logged) = ("rule/food/allergy", LoggedErasure { position: 10, version: Version::default() });
+        let old_extent = ErasureExtent::new(Erasure::new(7, prefix), 9, Default::default(), Vec::new());
+        for (extent, has_branches) in [(old_extent.clone(), false), (old_extent.with_branches(prefix), true)] {
+            let (value, mut erasures) = (system::encode_value(&extent).unwrap(), Erasures::default());
+            erasures.insert_record(logged, system::decode_value(&value).unwrap(), value);
+            let may_affect = |listed| erasures.may_affect(&Read::for_prefix(listed, false), 9);
+            assert_eq!(["", "rule/", "rule/fo", "rule/food/", "rule/food/a"].map(may_affect), [true; 5]);
+            assert_eq!(["rule/travel/", "rule/food/a/", "rule/a/b"].map(may_affect), [!has_branches; 3]);
+        }
     }
 }

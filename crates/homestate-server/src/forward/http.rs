@@ -35,7 +35,7 @@ use hyper_util::{
 };
 
 use super::{
-    CONNECT_TIMEOUT, LeaderSearch, Preamble,
+    Arrival, CONNECT_TIMEOUT, LeaderSearch, Preamble,
     archive_wait::{ARCHIVE_HEADER, is_confirmation, wait_at_leader},
     body::ForwardedBody,
     connect_to_node,
@@ -104,9 +104,10 @@ pub(crate) async fn forward_to_leader(
         && is_confirmation(request.method(), request.uri().path(), get_parameter("operation"));
     let (parts, body) = request.into_parts();
     let body = to_bytes(body, homestate_api::http::MAX_BODY_BYTES).await.map_err(NodeError::from_invalid_input)?;
-    let leader_has_archive = AtomicBool::new(false);
+    let (leader_has_archive, arrival) = (AtomicBool::new(false), Arrival::generate());
+    let operation = get_parameter("operation");
     let send = |parts, body| {
-        run_at_leader(&node, household, parts, body, next.clone()).map_ok(|mut response| {
+        run_at_leader(&node, household, operation, arrival, parts, body, next.clone()).map_ok(|mut response| {
             leader_has_archive.fetch_or(response.headers_mut().remove(ARCHIVE_HEADER).is_some(), Relaxed);
             response
         })
@@ -125,16 +126,20 @@ pub(crate) async fn forward_to_leader(
     wait_at_leader(&node, household).await.map(|()| Response::from_parts(head, body.into()))
 }
 
+/// `operation` is that of the service API, and `None` in the admin API.
 async fn run_at_leader(
     node: &Node,
     household: HouseholdId,
-    parts: Parts,
+    operation: Option<&str>,
+    arrival: Arrival,
+    mut parts: Parts,
     body: Bytes,
     next: Next,
 ) -> NodeResult<Response> {
     let (mut search, mut is_repeated) = (LeaderSearch::new(node, household.shard), false);
     loop {
         let leader = search.find_next().await?;
+        arrival.set_header(&mut parts.headers);
         let mut response = if leader.node == node.get_id() {
             let response = next.clone().run(Request::from_parts(parts.clone(), body.clone().into())).await;
             replace_damage_error(node, household, response).await
@@ -145,7 +150,7 @@ async fn run_at_leader(
         };
         let is_repaired = response.headers_mut().remove(REPAIRED_HEADER).is_some() && !is_repeated;
         let is_interrupted = response.status() == StatusCode::SERVICE_UNAVAILABLE
-            && crate::service_api::is_idempotent(parts.uri.path(), &body)
+            && operation.is_none_or(|name| crate::service_api::is_idempotent(name, &body))
             && (is_repaired || search.confirm_leader_change().await);
         if is_repaired {
             search = LeaderSearch::new(node, household.shard);

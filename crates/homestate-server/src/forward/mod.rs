@@ -4,6 +4,7 @@
 //! devices, or pooled HTTP requests.
 
 mod archive_wait;
+mod arrival;
 mod body;
 mod http;
 mod map_version;
@@ -23,6 +24,7 @@ use tokio::{
 
 pub(crate) use self::{
     archive_wait::{ARCHIVE_WAIT_PATH, handle_archive_wait, wait_for_archive},
+    arrival::{ARRIVAL, Arrival},
     http::{
         HttpForwarder, SUBMIT_PATH, forward_to_leader, forward_to_node, handle_submit, post_to_leader, submit_request,
     },

@@ -34,7 +34,13 @@ use self::{
     large_actions::{STATUS_OPERATION, get_content_hashes, get_decision_timeout},
 };
 pub(crate) use self::{backend::redact_paths, large_actions::LargeAction};
-use crate::{Node, NodeError, authentication::Caller, rate_limit::RequestSource, sign_in::Claims};
+use crate::{
+    Node, NodeError,
+    authentication::Caller,
+    forward::{ARRIVAL, Arrival},
+    rate_limit::RequestSource,
+    sign_in::Claims,
+};
 
 pub(crate) fn build_router() -> Router<Arc<Node>> {
     Router::new()
@@ -46,15 +52,15 @@ pub(crate) fn build_openapi_route() -> MethodRouter<Arc<Node>> {
     get(async || Json(build_openapi_document(Availability::DeviceAndCloud)))
 }
 
-/// Reports whether the request to `path` may run twice. Only a write without a `request_id` may not.
-pub(crate) fn is_idempotent(path: &str, body: &[u8]) -> bool {
+/// Reports whether a request of the operation `name` may run twice: if the table says so, or if it has a `request_id`.
+pub(crate) fn is_idempotent(name: &str, body: &[u8]) -> bool {
     #[derive(serde::Deserialize)]
     struct Identified {
         request_id: Option<serde::de::IgnoredAny>,
     }
-    // The router decodes escapes, so an escaped name may be that of a write.
-    let is_write = path.contains('%') || ["/put", "/delete", "/write"].iter().any(|name| path.ends_with(name));
-    !is_write || serde_json::from_slice(body).is_ok_and(|write: Identified| write.request_id.is_some())
+    name == CHANGE_STREAM_PATH
+        || find_operation(Availability::DeviceAndCloud, name).is_ok_and(|descriptor| descriptor.is_idempotent)
+        || serde_json::from_slice(body).is_ok_and(|write: Identified| write.request_id.is_some())
 }
 
 fn check_caller(caller: &Caller, name: &str) -> Result<()> {
@@ -117,7 +123,8 @@ async fn handle_operation(
     let principal = sign_in.as_ref().map_or(Principal::for_cloud(Role::Member), |sign_in| sign_in.principal.clone());
     let backend =
         HouseholdBackend { node, household, principal, sign_in, reservation, decision_timeout, content_hashes };
-    serve_operation(backend, Availability::DeviceAndCloud, name, request).await
+    let arrival = Arrival::from_headers(request.headers()).unwrap_or_else(Arrival::generate);
+    ARRIVAL.scope(arrival, serve_operation(backend, Availability::DeviceAndCloud, name, request)).await
 }
 
 impl From<NodeError> for Error {

@@ -1,5 +1,7 @@
 //! A removed device satisfies no `fresh_from`, reports nothing through a peer, and stops spending once it knows.
 
+mod bounded_rounds;
+
 use homestate::{
     Exchange,
     action::{Action, EffectResult, Executor, Outcome, Reason, Report},

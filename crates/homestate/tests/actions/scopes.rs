@@ -446,3 +446,25 @@ fn reported_removal_of_a_member_withholds_the_key_from_a_later_member_with_its_n
     });
     assert_eq!(result, Some(Ok(Response::Scope(scope::Response::Keys(Vec::new())))));
 }
+
+#[test]
+fn member_that_is_removed_during_a_creation_gets_no_key() {
+    for members in [&["gisela", "kim"][..], &["kim"]] {
+        let mut world = World::create();
+        let (record, head) = (build_record(2, members), world.get_head());
+        world.authority.set_key_seed([7; 32]);
+        world.authority.set_archive_progress(ArchiveProgress::Through(head));
+        world.authority.open_session(0, core::Principal::for_cloud(Role::Owner));
+        let removal = core::erasure::Request::RemoveMember { id: 1, member: "kim".into() };
+        for request in [Request::Scope(scope::Request::Create(record.clone())), Request::Erasure(removal)] {
+            world.authority.receive(0, Message::Request { id: 0, request });
+            world.run_rounds();
+        }
+        world.change_leader();
+        let error = create_scope(&mut world, &record).unwrap_err().to_string();
+        assert!(error.contains("was removed during") || error.contains("was deleted"), "{error}");
+        assert_eq!(scope::list_scopes(&mut world.log).unwrap(), []);
+        let stored = StoredScopeKey::load(&mut world.log, record.id).unwrap();
+        assert!(stored.is_none_or(|stored| !stored.record.includes(Some("kim"))));
+    }
+}

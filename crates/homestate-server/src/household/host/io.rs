@@ -64,6 +64,11 @@ pub trait HostIo {
         None
     }
 
+    /// Returns the size of the next step of an erasure, if a replica's disk is nearly full.
+    fn get_erasure_allowance(&self, _is_erasing: bool) -> Option<u64> {
+        None
+    }
+
     /// Reports whether the household has a log on this node.
     fn has_log(&self) -> bool;
 

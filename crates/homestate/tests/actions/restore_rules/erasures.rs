@@ -1,6 +1,6 @@
 //! An erasure that a restore has lost, and that only a damaged store reports.
 
-use homestate_core::erasure;
+use homestate_core::{erasure, memory_log::MemoryLog};
 
 use super::{
     damaged_stores::{build_value, damage_text, repair_store, try_sync},
@@ -111,4 +111,54 @@ fn repaired_stores_put_is_flagged_only_for_an_erasure_that_its_lost_log_lacked()
             assert_eq!(item.is_conflict(), is_flagged, "{key}");
         }
     }
+}
+
+/// Erases `health/`, and restores `backup`. Only the phone has the erasure, and its report has no evidence of a retirement.
+fn restore_without_erasure(world: &mut ArchivedWorld, backup: MemoryLog, after_erasure: impl FnOnce(&mut World)) {
+    world.advance_time(1);
+    run_erasure(world, erasure::Request::Erase { id: 1, prefix: "health/".into() });
+    world.sync(PHONE);
+    world.advance_time(1);
+    after_erasure(world);
+    put_and_sync(world, PHONE, "photo");
+    damage_text(world, PHONE, "photo");
+    world.restore_snapshot(backup);
+    world.authority.set_archive_progress(ArchiveProgress::Through(u64::MAX));
+    for index in [LAPTOP, PHONE].map(|index| [index; 3]).concat().repeat(2) {
+        assert!(matches!(try_sync(world, index), Ok(()) | Err(Error::Damaged(_))));
+    }
+}
+
+#[test]
+fn erased_value_does_not_return_after_hundreds_of_later_actors() {
+    let mut world = ArchivedWorld::create();
+    world.authority.set_archive_progress(ArchiveProgress::Through(u64::MAX));
+    let backup = world.log.clone();
+    put_and_sync(&mut world, LAPTOP, "health/lost-by-backup");
+    for index in 0..300 {
+        world.restart_device(PHONE);
+        world.get_store(PHONE).put(&format!("note/{index}"), "value").unwrap();
+    }
+    world.sync(PHONE);
+    restore_without_erasure(&mut world, backup, |_| {});
+    assert_eq!(list_keys(&mut world.log), [""; 0]);
+}
+
+#[test]
+fn reported_erasure_removes_its_keys_from_the_records_of_earlier_actions() {
+    let mut world = ArchivedWorld::create();
+    world.authority.set_archive_progress(ArchiveProgress::Through(u64::MAX));
+    let submit_reader = |world: &mut World, index, request_id: &str| {
+        let reads = vec![world.get_store(index).get(&format!("health/{request_id}-key")).unwrap().token];
+        assert_committed(&world.submit_and_sync(index, Action { reads, ..Action::new(request_id, "book") }));
+    };
+    submit_reader(&mut world, LAPTOP, "kept");
+    let backup = world.log.clone();
+    submit_reader(&mut world, LAPTOP, "lost");
+    restore_without_erasure(&mut world, backup, |world| submit_reader(world, PHONE, "later"));
+    let records = world.log.list_items(contract::ACTION_PREFIX, None, usize::MAX).unwrap();
+    let text = String::from_iter(
+        records.iter().flat_map(|item| item.iter_values()).map(|value| String::from_utf8_lossy(value)),
+    );
+    assert_eq!(["kept-key", "lost-key", "later-key"].map(|key| text.contains(key)), [false, false, true]);
 }

@@ -1,0 +1,23 @@
+# An erasure at the disk reserve filled every disk
+
+**Found by** a model tester of load and limits.
+
+**Symptom.** With 90 MiB free, the erasure of 500,000 long keys took the free space to 0 and stopped the shard.
+
+**Cause.** An erasure logs each key again, in the Raft log, the household's tail and an index run, and ignored the allowance. Index
+merges ignored the free space too, and a household's first erasure starts one of the whole index.
+
+**Fix.** While space is short the authority logs one allowance a second, and each replica compacts and checkpoints after a step
+(`Job::Reclaim`). Below half of the reserve it continues at 1 MiB a second while the household does not grow. A merge of
+recent index runs takes at most an eighth of the free space. An erase whose remaining index would not fit compacts the rest,
+and stays due.
+
+**Siblings.** Scope deletions and member removals are the same job. The weekly erase and ordinary indexing share the limit on merges. Disks
+that 0.4.0 has filled to 0 need space from the operator before the shard has a leader again.
+
+**Test.** `erasure_adds_one_disk_allowance_a_second_and_waits_without_one`,
+`retirement_of_an_index_that_exceeds_the_free_space_completes`,
+`erasure_below_half_of_the_reserve_continues_while_it_frees_what_it_adds`.
+
+**Cost.** The household waits longer. A retirement of a whole range would need no space, but a new operation in every reader of the
+log; it was not tried.

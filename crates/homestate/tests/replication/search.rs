@@ -58,6 +58,21 @@ fn words_match_in_any_script_and_encoding() {
         // SQLite's tables end at Unicode 6.1, and it takes every later character for a letter.
         ("🥳party with \u{2068}Anna\u{2069}, 50₽ ᲥᲐᲠᲗ", &["party", "anna", "50", "ქართ", "party🧁"], &["🧁"]),
         ("Ge\u{ad}burts\u{ad}tag in Łódź, Tromsø, ILIK", &["geburtstag", "lodz", "tromso", "ılık"], &["tag"]),
+        ("சென்னையில் डॉक्टरों", &["சென்னை", "डॉक्टर", "डॉक्"], &["னையில்"]),
+        ("Πτήση για Αθήνα, ΦΑΡΜΑΚΕΙΟ, ᾠδή", &["ΑΘΗΝΑ", "φαρμακείο", "ΩΔΗ"], &["θηνα"]),
+        (
+            "下周去杭州的酒店: eggs and milk",
+            &["酒店，杭州", "杭州、酒店。", "milk,eggs", "milk/eggs"],
+            &["州杭", "milk,tea"],
+        ),
+        ("90 cups for 19, or 5.25", &["5.25", "19,cups"], &["19.90"]),
+        (
+            r#"{"shop": "Caf\u00e9", "price": 19.90, "id": 9400111899223344556677}"#,
+            &["café 19.90 9400111899223344556677"],
+            &[],
+        ),
+        ("{\"a\": NaN}\n{\"b\": \"{\\\"city\\\": \\\"Z\\\\u00fcrich\\\"}\"}", &["zürich nan"], &["u00fcrich"]),
+        (r#"open "C:\new\table""#, &["new table"], &[]),
     ];
     for (value, matching_queries, other_queries) in cases {
         store.put("k", value).unwrap();

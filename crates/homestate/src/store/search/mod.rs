@@ -29,7 +29,7 @@ use crate::{Error, Result, ScopedItem, ScopedStore, platform};
 
 const DIRECTORY_NAME: &str = "search";
 /// Part of each file's name. Change it with the schema or the tokens.
-const INDEX_VERSION: u32 = 2;
+const INDEX_VERSION: u32 = 3;
 const MAX_QUERY_BYTES: usize = 1024;
 /// The number of changed keys that are in memory at once.
 const BATCH_KEY_COUNT: usize = 4096;

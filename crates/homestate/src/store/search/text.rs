@@ -4,11 +4,16 @@
 //! token, and a query's word becomes a phrase of them. Its tables end at Unicode 6.1, and it takes every later character
 //! for a letter without case, so separators and case are converted here.
 
-use serde_json::Value;
 use unicode_normalization::{UnicodeNormalization, char::is_combining_mark};
 
 /// A shorter word matches only itself.
 const MIN_PREFIX_CHARACTERS: usize = 3;
+/// JSON in a JSON string is decoded to this depth.
+const MAX_JSON_DEPTH: usize = 4;
+
+fn is_word_character(character: char) -> bool {
+    character.is_alphanumeric() || is_combining_mark(character)
+}
 
 fn is_unspaced(character: char) -> bool {
     matches!(character,
@@ -39,7 +44,9 @@ pub(super) fn append_text(output: &mut String, text: &str) {
                 // A variation selector or a keycap is a mark, and would join the word that follows an emoji.
                 '\u{fe00}'..='\u{fe0f}' | '\u{e0100}'..='\u{e01ef}' | '\u{20e3}' => output.push(' '),
                 _ if is_unspaced(character) => output.extend([' ', character, ' ']),
-                _ if character.is_alphanumeric() || is_combining_mark(character) => output.push(character),
+                // Greek uppercase has no accents, and FTS5 removes only Latin ones.
+                'ΐ'..='ώ' | 'ἀ'..='ῼ' if character.is_alphabetic() => output.extend(character.nfd().next()),
+                _ if is_word_character(character) => output.push(character),
                 _ => output.push(' '),
             }
         }
@@ -47,39 +54,50 @@ pub(super) fn append_text(output: &mut String, text: &str) {
     output.push(' ');
 }
 
-/// Appends a UTF-8 `value`. The escapes of a JSON value are decoded.
+/// Appends a UTF-8 `value`. If it starts as JSON does, the escapes of its strings are decoded.
 pub(super) fn append_value(output: &mut String, value: &[u8]) {
-    let Ok(text) = std::str::from_utf8(value) else { return };
-    match text.contains('\\').then(|| serde_json::from_str(text).ok()).flatten() {
-        Some(json) => append_json(output, &json),
-        None => append_text(output, text),
+    if let Ok(text) = std::str::from_utf8(value) {
+        append_unescaped(output, text, MAX_JSON_DEPTH);
     }
 }
 
-fn append_json(output: &mut String, json: &Value) {
-    match json {
-        Value::String(text) => append_text(output, text),
-        Value::Array(elements) => elements.iter().for_each(|element| append_json(output, element)),
-        Value::Object(members) => members.iter().for_each(|(name, member)| {
-            append_text(output, name);
-            append_json(output, member);
-        }),
-        scalar => append_text(output, &scalar.to_string()),
+/// Only the strings are parsed, so numbers keep their text, and JSON Lines and `NaN` need no case.
+fn append_unescaped(output: &mut String, mut text: &str, depth: usize) {
+    if depth > 0
+        && text.trim_start_matches(['\u{feff}', ' ', '\t', '\r', '\n']).starts_with(['{', '[', '"'])
+        && text.contains('\\')
+    {
+        while let Some(start) = text.find('"') {
+            let mut strings = serde_json::Deserializer::from_str(&text[start..]).into_iter::<String>();
+            let Some(Ok(string)) = strings.next() else { break };
+            append_text(output, &text[..start]);
+            append_unescaped(output, &string, depth - 1);
+            text = &text[start + strings.byte_offset()..];
+        }
     }
+    append_text(output, text);
 }
 
 /// Returns the FTS5 expression that requires each word of `query`, or `None` if it has no word.
 pub(super) fn build_expression(query: &str) -> Option<String> {
-    let words = query.split(|character: char| character.is_whitespace() || character.is_control());
-    let phrases = Vec::from_iter(words.filter_map(build_phrase));
+    let characters = Vec::from_iter(query.nfkc());
+    let is_digit = |index: usize| characters.get(index).is_some_and(|character| character.is_numeric());
+    let mut words = String::new();
+    for (index, &character) in characters.iter().enumerate() {
+        // The parts of a number or a date stay one phrase.
+        let is_in_number = character.is_ascii_punctuation() && is_digit(index.wrapping_sub(1)) && is_digit(index + 1);
+        words.push(if is_word_character(character) || character == '\u{ad}' || is_in_number { character } else { ' ' });
+    }
+    let phrases = Vec::from_iter(words.split(' ').filter_map(build_phrase));
     (!phrases.is_empty()).then(|| phrases.join(" AND "))
 }
 
 fn build_phrase(word: &str) -> Option<String> {
     let mut text = String::new();
     append_text(&mut text, word);
-    let last_token = text.rsplit(|character: char| !character.is_alphanumeric()).find(|token| !token.is_empty())?;
-    let is_prefix = last_token.chars().count() >= MIN_PREFIX_CHARACTERS && last_token.ends_with(char::is_alphabetic);
+    let last_token =
+        text.rsplit(|character| !is_word_character(character)).find(|token| token.contains(char::is_alphanumeric))?;
+    let is_prefix = last_token.chars().count() >= MIN_PREFIX_CHARACTERS && !last_token.ends_with(char::is_numeric);
     let phrase = format!("\"{}\"", text.replace('"', " "));
     // A whole word matches both phrases, and so ranks above a longer one.
     Some(if is_prefix { format!("({phrase} OR {phrase} *)") } else { phrase })

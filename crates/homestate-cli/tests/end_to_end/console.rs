@@ -345,3 +345,23 @@ fn console_shows_a_private_scope_only_to_its_audience() {
     browser.wait_for_text("conflicts", "No conflicts.");
     browser.wait_for_text("actions", "Nothing is held");
 }
+
+#[test]
+#[ignore = "needs Chromium and chromedriver"]
+fn console_of_a_leaf_offers_no_erasure_of_what_it_cannot_show() {
+    let fixture = Fixture::start();
+    let leaf = fixture.get_device("leaf");
+    leaf.call(&["join", "--name=leaf", "--prefixes=rule/", &fixture.create_invite(&fixture.household, "owner")]);
+    leaf.call(&["sync"]);
+    leaf.call(&["put", "rule/seat", "aisle"]);
+    let _daemon = leaf.start_daemon(&[]);
+    let browser = Browser::open_console(&leaf);
+    browser.click_element("//a[. = 'Memory']");
+    let has_offer = || browser.evaluate("document.body.innerText.includes('Erase all of these')");
+    browser.type_text("//input[@name = 'memoryPrefix']", "rule");
+    browser.wait_for_text("items", "\"rule\" is not wholly within");
+    assert_eq!(has_offer(), false);
+    browser.type_text("//input[@name = 'memoryPrefix']", "rule/");
+    browser.wait_for_text("items", "aisle");
+    assert_eq!(has_offer(), true);
+}

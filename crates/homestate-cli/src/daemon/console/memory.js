@@ -65,11 +65,16 @@ function renderItem(state, item) {
   );
 }
 
-function renderResults(state, scope) {
-  const { memoryQuery = "", memoryPrefix: prefix = "", memoryPages: pages = [], draft } = state.view;
-  const { response, error } = memoryQuery.trim()
+function readPage(state, scope) {
+  const { memoryQuery = "", memoryPrefix: prefix = "", memoryPages: pages = [] } = state.view;
+  return memoryQuery.trim()
     ? readQuery("search", { scope, prefix, query: memoryQuery, limit: SEARCH_HIT_COUNT })
     : readQuery("list", { scope, prefix, limit: PAGE_ITEM_COUNT, page: pages.at(-1) });
+}
+
+function renderResults(state, scope) {
+  const { memoryPages: pages = [], draft } = state.view;
+  const { response, error } = readPage(state, scope);
   const items = (response?.items ?? []).map((item) => ({ ...item, scope }));
   const isEdited = (item) => draft?.token && getItemId(item) === getItemId(draft);
   return [
@@ -91,6 +96,8 @@ function renderErasure(state, scope) {
   // The hits of a search would suggest that only they are erased.
   if (memoryQuery.trim() || isDeviceRemoved(state)) return null;
   const location = `${scope ? ` in scope ${scope}` : ""}, from every device and the cloud.`;
+  // A leaf would erase the household's items that it does not store.
+  if (!readPage(state, scope).response) return null;
   if (prefix) {
     const consequence = `This erases every key that starts with ${prefix}${location}`;
     return createErasureButton(state, "Erase all of these", prefix, consequence, () => callOperation("erase", { scope, prefix }));

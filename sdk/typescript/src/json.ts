@@ -25,17 +25,21 @@ export function encodeJson(document: unknown): string {
     throw new HomestateError("invalid_input", `the value is ${document}; call delete to remove a key`);
   }
   let hasBigint = false;
-  const text = JSON.stringify(document, (name, value: unknown) => {
+  const text = JSON.stringify(document, function (this: Record<string, unknown>, name, value: unknown) {
+    // `toJSON` has already turned an invalid date into null.
+    const original = this[name];
     const isBinary = value instanceof ArrayBuffer || ArrayBuffer.isView(value);
     if (
       (typeof value === "number" && !Number.isFinite(value)) ||
       isBinary ||
       value instanceof Map ||
-      value instanceof Set
+      value instanceof Set ||
+      value instanceof Promise ||
+      (original instanceof Date && value === null)
     ) {
       throw new HomestateError(
         "invalid_input",
-        `${name || "the value"} is ${isBinary ? "binary" : value}, which JSON cannot represent`,
+        `${name || "the value"} is ${isBinary ? "binary" : original}, which JSON cannot represent`,
       );
     }
     if (typeof value !== "bigint") return value;

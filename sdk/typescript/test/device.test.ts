@@ -91,7 +91,7 @@ for (const [name, setUp] of setups) {
       const bytes = Uint8Array.from({ length: 1 << 20 }, (_, index) => index);
       await laptop.put("key", bytes);
       assert.deepEqual(getBytes(await laptop.get("key")), bytes);
-      for (const value of [null, undefined, NaN, new Map(), { nested: bytes }, "\ud800"]) {
+      for (const value of [null, undefined, NaN, new Map(), { nested: bytes }, "\ud800", [new Date(NaN)], Promise.resolve(1)]) {
         await assert.rejects(laptop.put("key", value as never), { code: "invalid_input" });
       }
       await laptop.delete("key");

@@ -43,11 +43,17 @@ const SPAWN_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 pub struct ExecArgs {
     /// The effect handler: a shell command that gets the action as JSON on stdin. Exit 0 is
     /// succeeded, 10 is failed (certainly no effect), a missing program is not_run, and anything else is unknown
-    #[arg(long, value_name = "COMMAND")]
+    #[arg(long, value_name = "COMMAND", value_parser = parse_command)]
     exec: Option<String>,
     /// Kill the handler after this long; the outcome is then unknown
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = parse_seconds)]
     exec_timeout: Duration,
+}
+
+/// `sh` exits 0 for a blank command, as from an unset variable, so every effect would count as succeeded.
+fn parse_command(command: &str) -> anyhow::Result<String> {
+    anyhow::ensure!(!command.trim().is_empty(), "the command is empty");
+    Ok(command.to_owned())
 }
 
 impl ExecArgs {

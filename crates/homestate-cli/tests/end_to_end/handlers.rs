@@ -97,6 +97,10 @@ fn only_exit_code_10_is_failed_and_only_a_handler_that_cannot_start_is_not_run()
         let status = laptop.submit_action(&build_timer(&index.to_string()), &["--exec", command]).expect_json(0);
         assert_eq!(status["outcome"], *expected, "{command}");
     }
+    for command in ["", " \n"] {
+        let refused = laptop.submit_action(&build_timer("blank"), &["--exec", command]);
+        assert!(refused.exit_code != Some(0) && refused.stderr.contains("the command is empty"), "{}", refused.stderr);
+    }
     let unread = laptop.submit_action(&build_timer("unread"), &["--exec=sleep 600", "--exec-timeout=0.05"]);
     assert_eq!(unread.expect_json(0)["outcome"], "unknown");
     let printed = laptop.submit_action(&build_timer("print"), &["--exec=echo first; echo second >> /dev/stderr"]);

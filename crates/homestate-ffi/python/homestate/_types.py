@@ -142,6 +142,13 @@ class Action:
     scope: str | None = None
     not_before: datetime | str | None = None
 
+    def __post_init__(self) -> None:
+        # Iterating over a list's items would drop the read of its prefix, and over a string would split it.
+        for name in ("reads", "fresh_from", "depends_on"):
+            value = getattr(self, name)
+            if isinstance(value, Read):
+                object.__setattr__(self, name, [value] if value != "" else [])
+
 
 def _convert_writes(writes: Mapping[str, Value | None]) -> list[ffi.ActionWrite]:
     return [ffi.ActionWrite(key=key, value=encode_value(value)) for key, value in writes.items()]

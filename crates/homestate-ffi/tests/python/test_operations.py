@@ -49,3 +49,14 @@ def test_an_empty_directory_is_refused() -> None:
     with pytest.raises(homestate.InvalidInputError, match="empty"):
         homestate.Device("")
     assert not Path("store.lock").exists()
+
+
+@pytest.mark.parametrize("uses_plan", [False, True])
+def test_a_list_in_place_of_reads_covers_its_prefix(laptop: homestate.Device, uses_plan: bool) -> None:
+    laptop.put("rule/seat", "aisle")
+    rules = laptop.list("rule/")
+    laptop.put("rule/no-red-eye", "yes")
+    action = homestate.Action("trip", "book", reads=rules)
+    status = (laptop.begin_plan() if uses_plan else laptop).submit_action(action)
+    assert status.changed_keys == ["rule/no-red-eye"]
+    assert homestate.Action("hotel", "book", depends_on="trip").depends_on == ["trip"]

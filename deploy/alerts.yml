@@ -89,7 +89,7 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "Free disk space is below the reserve, so large uploads wait on their devices. Add space or nodes."
+          summary: "Disk space or inodes are short, so large uploads wait or new households are refused. Add space or nodes."
       - alert: HomestateOutboxPaused
         expr: max(homestate_outbox_paused) == 1
         for: 1h

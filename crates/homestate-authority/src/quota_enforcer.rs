@@ -19,6 +19,8 @@ use super::{Authority, overlay::Overlay, round::Evaluator};
 
 /// The last part of a household's disk allowance, which only deletes and system items may use.
 pub const SYSTEM_ALLOWANCE_BYTES: u64 = 1 << 20;
+/// The allowance of a shard that has the bytes for any write, but no room for the files of another household.
+pub const EXISTING_HOUSEHOLDS_ALLOWANCE_BYTES: u64 = 1 << 60;
 const DISK_CAUSE: &str = "the cloud is short of disk space";
 
 /// What the rounds may add.
@@ -45,6 +47,8 @@ pub(super) enum Restriction {
     Puts(Limit),
     /// As `Puts`, if the request adds an action's record. So a held or committed action can always end.
     NewAction,
+    /// The disks must have room for another household's files.
+    NewHousehold,
 }
 
 impl Restriction {
@@ -177,6 +181,14 @@ impl QuotaEnforcer {
             _ if overlay.get_head_position() == position => return Ok(()),
             Restriction::Puts(limit) => limit,
             Restriction::NewAction => Limit::SavedPut,
+            Restriction::NewHousehold => match self.disk_allowance_bytes {
+                Some(..=SYSTEM_ALLOWANCE_BYTES | EXISTING_HOUSEHOLDS_ALLOWANCE_BYTES..) => {
+                    return Err(Error::QuotaExceeded(format!(
+                        "{DISK_CAUSE} or inodes, so the household was not created"
+                    )));
+                }
+                _ => return Ok(()),
+            },
         };
         let round_bytes = overlay.count_raw_bytes();
         if self.find_shortage(overlay, round_bytes, round_bytes, put_limit)?.is_none() {

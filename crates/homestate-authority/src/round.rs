@@ -269,6 +269,7 @@ impl<'a> Evaluator<'a> {
                     membership::Request::CreateInvite { .. } if principal.device != DeviceId::CLOUD => {
                         Restriction::Puts(Limit::NewPut)
                     }
+                    membership::Request::CreateHousehold { .. } => Restriction::NewHousehold,
                     _ => Restriction::None,
                 };
                 let enrolled_device = match request {

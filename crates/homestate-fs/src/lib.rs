@@ -39,6 +39,9 @@ pub struct DiskSpace {
     /// What an unprivileged process can still write.
     pub available_bytes: u64,
     pub total_bytes: u64,
+    pub available_inode_count: u64,
+    /// 0 if the file system has no such limit.
+    pub total_inode_count: u64,
 }
 
 /// Reports whether `error` is about a bad sector, or about a damaged structure or checksum of the file system.

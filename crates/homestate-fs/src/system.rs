@@ -104,7 +104,12 @@ impl FileSystem for SystemFileSystem {
         let status = rustix::fs::statvfs(path)?;
         let [available_bytes, total_bytes] =
             [status.f_bavail, status.f_blocks].map(|block_count| block_count.saturating_mul(status.f_frsize));
-        Ok(DiskSpace { available_bytes, total_bytes })
+        Ok(DiskSpace {
+            available_bytes,
+            total_bytes,
+            available_inode_count: status.f_favail,
+            total_inode_count: status.f_files,
+        })
     }
 
     fn get_time(&self) -> SystemTime {

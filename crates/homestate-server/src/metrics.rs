@@ -170,7 +170,7 @@ pub(crate) async fn serve_metrics(State(node): State<Arc<Node>>) -> NodeResult<i
         ("stored_bytes", "Size of the households' files", node.storage.get_stored_bytes()),
         (
             "disk_short",
-            "1 while the free disk space is below the reserve",
+            "1 while the free disk space or inodes are below their reserve",
             node.disk_reserve.get_own_allowance().is_some().into(),
         ),
         ("storage_buffered_bytes", "Applied and not yet written", node.storage.get_buffered_bytes() as u64),

@@ -24,6 +24,20 @@ use crate::{
 const MAX_DEFAULT_RESERVE_BYTES: u64 = 1 << 30;
 /// Catch-ups and snapshots leave this fraction (1/n) of the reserve, or of the largest default one.
 const MIN_FREE_DIVISOR: u64 = 4;
+/// The reserve of inodes is a quarter of the file system's, up to this.
+const MAX_RESERVE_INODE_COUNT: u64 = 1 << 16;
+/// A household's first checkpoint creates its directory and a tail file.
+const INITIAL_INODE_COUNT: u64 = 2;
+/// Its indexing adds a manifest, a segment and a run, however little it writes.
+const INDEX_INODE_COUNT: u64 = 3;
+
+#[derive(Clone, Copy, Debug)]
+pub struct FreeInodes {
+    pub free_count: u64,
+    /// At least this many remain once every household is written and indexed.
+    pub uncommitted_count: u64,
+    pub reserve_count: u64,
+}
 
 #[derive(Clone, Copy, Debug)]
 pub struct FreeSpace {
@@ -37,6 +51,25 @@ pub struct FreeSpace {
 impl Storage {
     pub fn read_free_space(&self) -> Result<FreeSpace> {
         self.node.read_free_space()
+    }
+
+    /// Returns `None` if the file system does not limit its inodes.
+    pub fn read_free_inodes(&self) -> Result<Option<FreeInodes>> {
+        let mut committed_count = 0;
+        for (_, shard) in self.node.list_shards() {
+            let state = shard.state.lock();
+            let unwritten_count =
+                state.households.len().min(state.changed_households.len() + state.retained_households.len());
+            committed_count +=
+                INDEX_INODE_COUNT * state.households.len() as u64 + INITIAL_INODE_COUNT * unwritten_count as u64;
+        }
+        let directory = &self.node.directory;
+        let space = directory.get_file_system().read_disk_space(directory).with_path(directory)?;
+        Ok((space.total_inode_count > 0).then(|| FreeInodes {
+            free_count: space.available_inode_count,
+            uncommitted_count: space.available_inode_count.saturating_sub(committed_count),
+            reserve_count: MAX_RESERVE_INODE_COUNT.min(space.total_inode_count / 4),
+        }))
     }
 }
 

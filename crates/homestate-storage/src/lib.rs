@@ -44,7 +44,7 @@ mod writeback;
 
 pub use self::{
     blocking::RunBlocking,
-    disk_space::FreeSpace,
+    disk_space::{FreeInodes, FreeSpace},
     error::{Result, StorageError},
     event_log::{EventLog, StoredEvent, is_event_segment},
     format::{FORMAT_VERSION, decode_document, decode_versioned_document, encode_document, encode_versioned_document},

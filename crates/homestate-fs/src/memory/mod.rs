@@ -359,7 +359,12 @@ impl FileSystem for MemoryFileSystem {
     fn read_disk_space(&self, _: &Path) -> io::Result<DiskSpace> {
         let state = self.0.lock();
         let total_bytes = state.capacity_bytes.unwrap_or(usize::MAX) as u64;
-        Ok(DiskSpace { available_bytes: state.count_available_bytes() as u64, total_bytes })
+        Ok(DiskSpace {
+            available_bytes: state.count_available_bytes() as u64,
+            total_bytes,
+            available_inode_count: 0,
+            total_inode_count: 0,
+        })
     }
 
     /// The clock stands still.

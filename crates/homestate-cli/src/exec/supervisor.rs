@@ -100,7 +100,7 @@ pub async fn spawn_supervised(
     let (control_reader, control_writer) = io::pipe()?;
     // On Linux this path stays valid after an upgrade has replaced the file.
     let program = if cfg!(target_os = "linux") { "/proc/self/exe".into() } else { std::env::current_exe()? };
-    let (mut command, inherited) = (Command::new(program), [output_reader.as_raw_fd(), lock.as_raw_fd()]);
+    let (mut command, inherited) = (Command::new(program), [output_reader.as_raw_fd(), lock.get_file().as_raw_fd()]);
     command.arg0("homestate").args([
         SUPERVISOR_COMMAND,
         "--",

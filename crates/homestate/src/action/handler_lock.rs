@@ -36,15 +36,13 @@ impl HandlerLock {
         &self.path
     }
 
+    /// Returns the locked file, for a child process to inherit.
+    pub fn get_file(&self) -> &File {
+        &self.file
+    }
+
     pub(super) fn is_held(store_directory: &Path, request_id: &str) -> bool {
         let file = File::open(build_path(store_directory, request_id));
         file.is_ok_and(|file| matches!(file.try_lock(), Err(TryLockError::WouldBlock)))
-    }
-}
-
-#[cfg(unix)]
-impl std::os::fd::AsRawFd for HandlerLock {
-    fn as_raw_fd(&self) -> std::os::fd::RawFd {
-        self.file.as_raw_fd()
     }
 }

@@ -3,6 +3,8 @@
 //! Once a replica's free space is below its reserve, each household of its shards may add only an *allowance* until
 //! the shortage ends. The household that was filling the disk uses that up at once, and the others keep writing. The
 //! allowance shrinks with the free space, and is 0 at half of the reserve. Deletes and the gate get a little more.
+//!
+//! The reserve of inodes counts as that of bytes does. Before it is reached, the node takes no further household.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,10 +16,10 @@ use std::{
     time::Duration,
 };
 
-use homestate_authority::SYSTEM_ALLOWANCE_BYTES;
+use homestate_authority::{EXISTING_HOUSEHOLDS_ALLOWANCE_BYTES, SYSTEM_ALLOWANCE_BYTES};
 use homestate_consensus::ShardId;
 use homestate_core::{HouseholdId, record::Append, system::SystemKey};
-use homestate_storage::FreeSpace;
+use homestate_storage::{FreeInodes, FreeSpace};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
@@ -28,6 +30,8 @@ use crate::Node;
 const ALLOWANCE_DIVISOR: u64 = 8;
 /// The free space is read again before writes at this rate could reach the reserve.
 const MAX_FILL_BYTES_PER_MS: u64 = 2 << 20;
+/// The same for inodes.
+const MAX_FILL_INODES_PER_MS: u64 = 64;
 const MIN_POLL_INTERVAL_MS: u64 = 10;
 const MAX_POLL_INTERVAL_MS: u64 = 1000;
 
@@ -145,39 +149,69 @@ fn compute_allowance(free_bytes: u64, reserve_bytes: u64) -> Option<u64> {
     (free_bytes < reserve_bytes).then(|| free_bytes.saturating_sub(reserve_bytes / 2) / ALLOWANCE_DIVISOR)
 }
 
+/// Returns the node's allowance, and [`FreeSpace::usable_bytes`].
+fn compute_limits(space: FreeSpace, inodes: Option<FreeInodes>) -> (Option<u64>, u64) {
+    let FreeSpace { mut free_bytes, reserve_bytes, mut usable_bytes } = space;
+    let short_inodes = inodes.filter(|inodes| inodes.uncommitted_count < inodes.reserve_count);
+    if let Some(FreeInodes { free_count, reserve_count, .. }) = short_inodes
+        && free_count < reserve_count
+    {
+        free_bytes = free_bytes.min(reserve_bytes / reserve_count * free_count);
+        usable_bytes = usable_bytes.min(free_bytes.saturating_sub(reserve_bytes / 4));
+    }
+    let creation_limit = short_inodes.map(|_| EXISTING_HOUSEHOLDS_ALLOWANCE_BYTES);
+    (compute_allowance(free_bytes, reserve_bytes).or(creation_limit), usable_bytes)
+}
+
 /// Follows the free space of the data directory on a thread of its own, because a file system may answer slowly.
 pub(crate) fn start_disk_monitor(node: &Arc<Node>) -> io::Result<()> {
     let node = node.clone();
     let monitor = move || loop {
-        let margin_bytes = update_own_allowance(&node).unwrap_or_else(|error| {
+        let margin_ms = update_own_allowance(&node).unwrap_or_else(|error| {
             tracing::error!(%error, "cannot read the free disk space");
             u64::MAX
         });
-        let interval_ms = (margin_bytes / MAX_FILL_BYTES_PER_MS).clamp(MIN_POLL_INTERVAL_MS, MAX_POLL_INTERVAL_MS);
+        let interval_ms = margin_ms.clamp(MIN_POLL_INTERVAL_MS, MAX_POLL_INTERVAL_MS);
         std::thread::sleep(Duration::from_millis(interval_ms));
     };
     std::thread::Builder::new().name("disk-space".to_owned()).spawn(monitor).map(drop)
 }
 
-/// Returns the free bytes above the reserve.
+/// Returns the time in which writes cannot reach a reserve.
 fn update_own_allowance(node: &Node) -> homestate_storage::Result<u64> {
-    let FreeSpace { free_bytes, reserve_bytes, usable_bytes } = node.storage.read_free_space()?;
-    let allowance_bytes = compute_allowance(free_bytes, reserve_bytes);
+    let (space, inodes) = (node.storage.read_free_space()?, node.storage.read_free_inodes()?);
+    let (FreeSpace { free_bytes, reserve_bytes, .. }, (allowance_bytes, usable_bytes)) =
+        (space, compute_limits(space, inodes));
     match (node.disk_reserve.get_own_allowance(), allowance_bytes) {
         (None, Some(_)) => {
-            tracing::warn!(free_bytes, reserve_bytes, "disk space is short; households' growth is limited")
+            tracing::warn!(free_bytes, reserve_bytes, ?inodes, "disk space is short; households' growth is limited")
         }
         (Some(_), None) => tracing::info!(free_bytes, reserve_bytes, "disk space is above the reserve again"),
         _ => {}
     }
     node.disk_reserve
         .update_state(|state| (state.own_allowance_bytes, state.usable_bytes) = (allowance_bytes, Some(usable_bytes)));
-    Ok(free_bytes.saturating_sub(reserve_bytes))
+    let spare_inode_count =
+        inodes.map_or(u64::MAX, |inodes| inodes.uncommitted_count.saturating_sub(inodes.reserve_count));
+    Ok((free_bytes.saturating_sub(reserve_bytes) / MAX_FILL_BYTES_PER_MS)
+        .min(spare_inode_count / MAX_FILL_INODES_PER_MS))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_shortage_of_inodes_stops_creations_first_and_then_counts_as_one_of_bytes() {
+        let space = FreeSpace { free_bytes: 1000, reserve_bytes: 160, usable_bytes: 960 };
+        let compute_inode_limits = |(free_count, uncommitted_count)| {
+            compute_limits(space, Some(FreeInodes { free_count, uncommitted_count, reserve_count: 16 }))
+        };
+        assert_eq!(
+            [(40, 16), (40, 15), (12, 0), (8, 0), (4, 0)].map(compute_inode_limits),
+            [(None, 960), (Some(EXISTING_HOUSEHOLDS_ALLOWANCE_BYTES), 960), (Some(5), 80), (Some(0), 40), (Some(0), 0)]
+        );
+    }
 
     #[test]
     fn each_household_has_its_own_allowance_until_the_shortage_ends() {

@@ -103,12 +103,8 @@ were applied to 1a6e2cde: it still fails with b836d053 alone, and passes with 34
   position, it arrives as an ordinary upload, and stays as a conflict
   ([script](../tests/known_bugs/scripts/backup/leaf-overwrite-conflicts-after-override.py)). The index has no `supersedes`, so a fix needs
   a stored list of missing predecessors, which each upload would check.
-- Seed 2700001185 of that mix: the checker takes no override as a waiver of a read that misses a lost write of the cloud service.
 - A leaf's report is not resumable: each session sends it from the start, and the authority stores only what is new.
-- A leaf whose enrollment a restore has lost keeps the name `unknown`, unless a full replica knew it.
 - A leaf does not save its lost summaries again. That needs a backup older than 90 days, and no full replica with the record.
-- A hold cannot await a leaf whose enrollment is lost, unless a full replica knows of it or it connects during the hold.
-- A leaf writes no version of the idempotency key of a commit that has already failed when the leaf first sees it. If a later
-  report overturns the failure and a restore then loses the commit, the key is free.
+- A hold cannot await a leaf whose enrollment is lost, unless another store knows of it or it connects during the hold.
 - The server's CPU is still not profiled. The code agrees with the suspicion: in a household with a leaf, each full replica's
   download waits for the archive, and any wait makes the flush urgent. Without that, a `sync` would take up to 1 s longer.

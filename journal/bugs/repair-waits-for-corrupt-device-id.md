@@ -11,6 +11,6 @@ changed that id.
 
 **Test.** `a_repair_does_not_wait_for_a_corrupt_device_id` fails without the fix.
 
-**Left.** A real author is not awaited either, if only a damaged row names it and the downloaded log lacks its enrollment.
+**Later.** [A real author is awaited](repair-skips-author-with-lost-enrollment.md) if a restore may have lost its enrollment.
 
 **Cost.** The document `repair/arrivals`, which no release has written, has one more field.

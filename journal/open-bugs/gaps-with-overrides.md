@@ -19,3 +19,18 @@ before their last rebase. None repeats a webhook. Each has at least two gaps, an
 | 7320354 | A commit of the cloud service is not contested by a concurrent put. The second gap also hid two devices |
 | 7321017 | A leaf lacks a put of a device that a gap had hidden |
 | 7321313 | A leaf's delete was purged, and then lost in a gap. The deleted value returns, so the checker may lack a limit |
+
+## Traces
+
+These were made on 06cc3c67, and repeated with the fixes that they name and no other change.
+
+| Seeds | At fault | Cause |
+|---|---|---|
+| 7321017, 2700001185 | Product | [A leaf dropped what only it had](../bugs/leaf-drops-received-writes.md). Both pass with the fix, which changes their histories |
+| 2700002641, 7321313 | Product, **open** | That page has their causes |
+| 2700002310 | Simulator | It looked for an answered removal in the archive after the gap |
+| 2700002621, 2700002693 | A limit | The gap destroyed the only log with a confirmed removal, and no later log has it, so no store reported it. The checker cannot express that |
+| 2700002568, 2700002453, 7320354 | Not traced further | |
+
+With `service` added, 3 of 250 seeds from 2700002000 fail, before and after those fixes. 2700002223 has lost a removal. 2700002000 and
+2700002182 are not traced. With the kinds of 7321017, 1 of 700 seeds from 7320000 fails, which is 7320354.

@@ -4,3 +4,6 @@
 |---|---|---|
 | `an_open_store_syncs_three_times_for_a_put_and_five_times_before_an_escrow_effect` | It expects exactly 5 syncs, where it was 4 | [The guard's directory is synced](../bugs/power-loss-hides-restore-in-place.md) |
 | `downgrade_guards` in `end_to_end/guard.rs` | It rewrites the file in place. No assertion changed | A new file now [counts as a copy](../bugs/copied-old-guard-spends-twice.md) |
+| `a_leaf_waits_out_the_hold_and_then_saves_again_the_writes_that_only_it_had`, `value_that_another_leaf_did_not_show_and_has_not_overwritten_returns` | Each expects the cloud service's value, where it expected its loss | [A leaf returns it](../bugs/leaf-drops-received-writes.md) |
+| The simulator's `find_originals` | It accepts a copy of a write of the cloud service that a gap has lost | The same. A copy of any other write is still rejected |
+| The simulator's `check_membership` | It also looks in the archive as it was before a gap | Seeds 2700002310 and 2700002621: the answer was on its way during the gap |

@@ -6,7 +6,7 @@ use crate::{
     membership::{
         DeviceRecord, Digest, HouseholdRecord, InviteRecord, Request, Response, build_removal_error, directory,
         get_device, get_household, list_devices, list_devices_and_sign_ins, list_invites,
-        records::{HOUSEHOLD_KEY, build_device_key, build_invite_key, get_invite},
+        records::{HOUSEHOLD_KEY, build_device_key, build_invite_key, get_invite, merge_devices},
         sign_in,
     },
     recovery,
@@ -291,4 +291,19 @@ pub fn add_placeholder(context: &mut Context<'_>, principal: &Principal) -> Resu
     let Principal { device, member, role } = principal.clone();
     let record = DeviceRecord { member, role, ..DeviceRecord::build_placeholder(device) };
     system::write_value(context.transaction, &build_device_key(device), &record)
+}
+
+/// Adds the enrollment or the removal in `reported`, a leaf's record from a lost log.
+pub fn merge_reported_device(context: &mut Context<'_>, reported: DeviceRecord) -> Result<()> {
+    let stored = get_device(context.transaction, reported.device)?;
+    let merged = stored.iter().cloned().fold(reported, merge_devices);
+    let describe_state = |record: &DeviceRecord| (record.is_placeholder(), record.is_removed());
+    if stored.as_ref().map(describe_state) == Some(describe_state(&merged)) {
+        return Ok(());
+    }
+    system::write_value(context.transaction, &build_device_key(merged.device), &merged)?;
+    if merged.is_removed() && !stored.is_some_and(|stored| stored.is_removed()) {
+        contract::handle_event(context, contract::Event::DeviceRemoved(merged.device))?;
+    }
+    recovery::apply_input(context, restore::Input::Upload)
 }

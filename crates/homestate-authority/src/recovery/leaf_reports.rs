@@ -3,9 +3,11 @@
 //! A leaf repeats its report in each session until it has reloaded. Only the writes that are new are stored.
 
 use homestate_core::{
-    DeviceId, Error, Principal, Result,
-    batch::Batch,
+    DeviceId, Error, Principal, Result, Role,
+    batch::{Batch, Operation},
+    enrollment,
     knowledge::VersionVector,
+    membership::DeviceRecord,
     restore::{LeafReportPart, SkippedWrites, StagedLeaves, SupersededWrites},
     sync::get_seen,
     system::{self, SystemKey, SystemValue},
@@ -115,8 +117,28 @@ impl Evaluator<'_> {
         if stored.as_ref() == Some(&report) { Ok(()) } else { report.store(&mut self.overlay) }
     }
 
+    /// These take effect at once, because they decide which reports the staged writes wait for.
+    fn merge_device_records(&mut self, batch: &Batch) -> Result<()> {
+        let mut records = Vec::<DeviceRecord>::new();
+        batch.visit_writes(|entry, value| {
+            if entry.header.operation == Operation::Put && entry.header.key.starts_with(DeviceRecord::KEY_PREFIX) {
+                records.push(system::decode_value(value)?);
+            }
+            Ok::<_, Error>(())
+        })?;
+        if records.is_empty() {
+            return Ok(());
+        }
+        self.run_step(&Principal::for_cloud(Role::Owner), |context| {
+            records.into_iter().try_for_each(|record| enrollment::merge_reported_device(context, record))
+        })?;
+        // A lost removal is not final, because its device may have the only copy of a write.
+        self.record_removals(&[])
+    }
+
     fn stage_batch(&mut self, report: &mut StagedReport, batch: Batch) -> Result<()> {
         batch.validate()?;
+        self.merge_device_records(&batch)?;
         let (overlay, mut new_indexes) = (&mut self.overlay, Vec::new());
         let (seen, skipped) =
             (get_seen(overlay, &batch.versions.iter_last_versions().collect())?, SkippedWrites::load(overlay)?);

@@ -15,7 +15,8 @@ use serde::{Deserialize, Serialize};
 use self::records::build_device_key;
 pub use self::records::{
     DeviceRecord, Digest, HouseholdRecord, InviteRecord, get_device, get_household, list_devices,
-    list_devices_and_sign_ins, list_devices_removed_after, list_invites, list_removed_devices, precedes_enrollment,
+    list_devices_and_sign_ins, list_devices_removed_after, list_invites, list_removed_devices, list_storeless_authors,
+    precedes_enrollment,
 };
 use crate::{DeviceId, Error, HouseholdId, Result, Role, item::Item, model, system, view::ItemView};
 

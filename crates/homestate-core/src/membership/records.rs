@@ -106,6 +106,12 @@ pub fn list_devices_and_sign_ins(view: &mut (impl ItemView + ?Sized)) -> Result<
     list_records(view, DEVICE_PREFIX, merge_devices)
 }
 
+/// Returns the cloud service and the sign-ins.
+pub fn list_storeless_authors(view: &mut (impl ItemView + ?Sized)) -> Result<Vec<DeviceId>> {
+    let sign_ins = list_devices_and_sign_ins(view)?.into_iter().filter(DeviceRecord::is_sign_in);
+    Ok(sign_ins.map(|record| record.device).chain([DeviceId::CLOUD]).collect())
+}
+
 /// Returns the removed devices and sign-ins. Called when an authority starts and after each membership request.
 pub fn list_removed_devices(view: &mut (impl ItemView + ?Sized)) -> Result<Vec<DeviceId>> {
     Ok(list_devices_and_sign_ins(view)?
@@ -147,7 +153,7 @@ pub(crate) fn build_invite_key(secret_hash: &Digest) -> String {
 }
 
 /// A removal wins, and an enrollment replaces the identity in a placeholder.
-fn merge_devices(left: DeviceRecord, right: DeviceRecord) -> DeviceRecord {
+pub(crate) fn merge_devices(left: DeviceRecord, right: DeviceRecord) -> DeviceRecord {
     let (winner, other) = if left.is_removed() { (left, right) } else { (right, left) };
     match winner.is_placeholder() && !other.is_placeholder() {
         true => DeviceRecord { removed_at_ms: winner.removed_at_ms, ..other },

@@ -18,10 +18,12 @@ fn build_key(StoreId { device, holder }: StoreId) -> String {
     )
 }
 
-/// Records that the store `holder` of `device` has lost data, if the hold awaits it. Returns whether it does.
+/// Records that the store `holder` of `device` has lost data, if the hold awaits it or may do so later. Returns whether so.
 pub fn record_incomplete_report(transaction: &mut dyn Transaction, device: DeviceId, holder: HolderId) -> Result<bool> {
     let (state, mut is_awaited) = (get_state(transaction)?, false);
-    for key in state.iter_awaited_stores().filter(|store| store.is_reported_by(device, holder)).map(build_key) {
+    let unlisted = state.may_await_later(device).then_some(StoreId { device, holder: None });
+    let stores = state.iter_awaited_stores().chain(unlisted);
+    for key in stores.filter(|store| store.is_reported_by(device, holder)).map(build_key) {
         is_awaited = true;
         if system::read_value(transaction, &key, RestoreId::max)? != Some(state.id) {
             system::write_value(transaction, &key, &state.id)?;

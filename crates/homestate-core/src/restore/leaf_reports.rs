@@ -1,6 +1,6 @@
 //! What a leaf uploads to a cloud that has lost a part of its log.
 //!
-//! A leaf's report has only its own writes, so it is not causally closed, and two leaves' writes may depend on each other.
+//! A leaf's report has only its own writes and those of authors without a store, so it is not causally closed, and two leaves' writes may depend on each other.
 //! The authority therefore *stages* the reports, and appends them in one merge once no awaited store is left to report.
 //! Until then each leaf shows its former log.
 //!
@@ -26,7 +26,8 @@ use crate::{
 /// Follows a `Hello` with [`crate::leaf::LeafMode::Diverged`], which is answered after the last part.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum LeafReportPart {
-    /// The leaf's own live writes after the fork, and then its pending writes. The sequences may have gaps.
+    /// The live writes after the fork, of authors without a store and then of the leaf, and then its pending writes. The
+    /// sequences may have gaps.
     Writes(Batch),
     End(SupersededWrites),
 }

@@ -186,6 +186,11 @@ impl RestoreState {
         self.known_devices.is_some()
     }
 
+    /// Reports whether the hold will await `device` if another store reports its enrollment.
+    pub(super) fn may_await_later(&self, device: DeviceId) -> bool {
+        self.is_held() && self.known_devices.as_ref().is_some_and(|known| !known.contains(&device))
+    }
+
     /// An overridden report counts.
     pub fn has_missing_report(&self) -> bool {
         !self.missing_reports.is_empty()

@@ -17,7 +17,7 @@ use homestate_core::{
         self,
         sync_time::{self, ORIGINAL_STORE, SyncTarget},
     },
-    restore::may_be_copy_version,
+    restore::{get_state, may_be_copy_version},
     view::ItemView,
 };
 use serde::{Deserialize, Serialize};
@@ -232,8 +232,8 @@ pub(super) fn list_drained_devices(
     devices.extend(records.filter(|record| record.is_removed() || record.is_sign_in()).map(|record| record.device));
     devices.append(&mut list_delivered_leaves(transaction, arrivals)?);
     for &author in &arrivals.unchecked_authors {
-        // A corrupt id never syncs, and cannot be removed.
-        if membership::get_device(transaction, author)?.is_none() {
+        // A corrupt id never syncs. It can be removed only after a restore that may have lost enrollments.
+        if membership::get_device(transaction, author)?.is_none() && !get_state(transaction)?.may_lack_enrollments() {
             devices.insert(author);
         }
     }

@@ -4,6 +4,7 @@ mod action_predecessors;
 mod late_originals;
 mod lost_counters;
 mod lost_decisions;
+mod lost_enrollments;
 mod lost_markers;
 mod lost_watches;
 mod partial_groups;

@@ -4,6 +4,7 @@ mod actions;
 mod archived;
 mod lost_cursor;
 mod peers;
+mod received_writes;
 mod staged_reports;
 mod subscriptions;
 

@@ -2,7 +2,7 @@
 
 use std::{
     fs::File,
-    io::{BufRead, BufReader},
+    io::{BufRead, BufReader, Cursor},
     ops::Deref,
     path::PathBuf,
     sync::Arc,
@@ -30,15 +30,15 @@ pub fn resolve_directories(directory: &str, guard_directory: Option<String>) -> 
     Ok((expand_path(directory)?, options))
 }
 
-/// Imports a JSON Lines file in UTF-8 or UTF-16, and returns the number of writes.
-pub fn import_file(device: &Device, path: &str) -> Result<u64> {
+/// Opens a JSON Lines file in UTF-8 or UTF-16 for an import.
+pub fn open_lines(path: &str) -> Result<Box<dyn BufRead>> {
     let map_error = |error| Error::invalid_input(format!("cannot read {path}: {error}"));
     let mut file = BufReader::new(File::open(expand_path(path)?).map_err(map_error)?);
     // Only a file with a byte-order mark of UTF-16 is decoded in memory.
     if let [0xff, 0xfe, ..] | [0xfe, 0xff, ..] = file.fill_buf().map_err(map_error)? {
-        return Ok(device.import(input::decode_text(file).map_err(map_error)?.as_bytes())?);
+        return Ok(Box::new(Cursor::new(input::decode_text(file).map_err(map_error)?)));
     }
-    Ok(device.import(file)?)
+    Ok(Box::new(file))
 }
 
 pub struct SharedHandle {
@@ -73,7 +73,7 @@ impl CallHandle {
 impl SharedHandle {
     pub fn new(device: Device) -> Self {
         Self {
-            backend: Mutex::new(Some(LocalBackend::new(device))),
+            backend: Mutex::new(Some(LocalBackend::for_binding(device))),
             calls: TaskTracker::new(),
             shutdown: CancellationToken::new(),
         }

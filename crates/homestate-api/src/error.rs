@@ -1,5 +1,9 @@
 //! The error of every operation. A refused or held action is a result, not an error.
 
+use homestate_core::{
+    scope::{ScopeId, Scopes},
+    view::ItemView,
+};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -31,11 +35,23 @@ pub struct Error {
     /// The current item, if a write was refused because it would have superseded another writer's version.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub item: Option<Box<crate::Item>>,
+    /// The stored key of that write, until [`Self::add_unread_item`].
+    #[serde(skip)]
+    pub unread_key: Option<String>,
 }
 
 impl Error {
     pub fn new(code: ErrorCode, message: impl ToString) -> Self {
-        Self { code, message: message.to_string(), item: None }
+        Self { code, message: message.to_string(), item: None, unread_key: None }
+    }
+
+    /// Sets [`Self::item`] from `view`, if a write was refused because of an unread version.
+    pub fn add_unread_item(&mut self, view: &mut dyn ItemView) -> Result<()> {
+        let Some(key) = self.unread_key.take() else { return Ok(()) };
+        let (item, point, scopes) = (view.get_item(&key)?, view.get_read_point()?, Scopes::load(view)?);
+        let scope = scopes.find_scope(ScopeId::from_key(&key));
+        self.item = scope.and_then(|scope| crate::Item::decode(scope, item, point)).map(Into::into);
+        Ok(())
     }
 
     /// Reports whether the message may quote a stored key or request id, which [`Self::decode`] replaces.
@@ -43,7 +59,7 @@ impl Error {
         homestate_core::scope::has_stored_form(&self.message)
     }
 
-    pub fn decode(self, scopes: &homestate_core::scope::Scopes) -> Self {
+    pub fn decode(self, scopes: &Scopes) -> Self {
         Self { message: scopes.decode_message(&self.message), ..self }
     }
 
@@ -55,6 +71,9 @@ impl Error {
 impl From<homestate_core::Error> for Error {
     fn from(error: homestate_core::Error) -> Self {
         let code = match error {
+            homestate_core::Error::UnreadVersion { ref key } => {
+                return Self { unread_key: Some(key.clone()), ..Self::new(ErrorCode::Conflict, &error) };
+            }
             homestate_core::Error::InvalidInput(_) => ErrorCode::InvalidInput,
             homestate_core::Error::PermissionDenied(_) => ErrorCode::PermissionDenied,
             homestate_core::Error::NotFound(_) => ErrorCode::NotFound,

@@ -27,7 +27,7 @@ pub use self::{
     error::{Error, ErrorCode, Result},
     input::parse_json,
     item::*,
-    local::{DefaultHandler, LocalBackend},
+    local::{DefaultHandler, LocalBackend, PendingReads},
     operations::*,
     table::*,
 };

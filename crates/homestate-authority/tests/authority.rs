@@ -266,7 +266,7 @@ fn write_of_the_cloud_service_without_a_read_supersedes_its_own_version_and_no_m
         cloud.authority = Authority::new(EpochId(epoch));
         cloud.authority.open_session(OPERATOR, Principal::for_cloud(Role::Owner));
         let item = cloud.log.get_item("rule").unwrap();
-        let basis = cloud.log.get_implicit_basis(&item, DeviceId::CLOUD).unwrap();
+        let basis = cloud.log.get_caller_basis(&item, DeviceId::CLOUD).unwrap().basis;
         let write = PreparedWrite { key: item.key, value: Some(value.into()), basis };
         cloud.exchange_messages(OPERATOR, [Message::Request { id: 1, request: Request::Write(vec![write]) }]);
         let mut values: Vec<_> = cloud.log.get_item("rule").unwrap().iter_values().cloned().collect();
@@ -476,7 +476,7 @@ fn equal_value_of_the_cloud_service_does_not_replace_a_marker() {
     put_from_service(&mut cloud, "value", Default::default());
     cloud.upload(PHONE, &[build_successor(LAPTOP, 1, rule, Some("unauthorized"))]);
     let item = cloud.log.get_item("rule").unwrap();
-    let basis = cloud.log.get_implicit_basis(&item, DeviceId::CLOUD).unwrap();
+    let basis = cloud.log.get_caller_basis(&item, DeviceId::CLOUD).unwrap().basis;
     put_from_service(&mut cloud, "second", basis);
     let mut values: Vec<_> = cloud.log.get_item("rule").unwrap().iter_values().cloned().collect();
     values.sort();

@@ -76,6 +76,16 @@ impl Target {
         Self::open_path(directory.get_path())
     }
 
+    /// As [`Self::open`], for a client that is no command. Its writes supersede only those of the session `name`.
+    pub fn open_as_session(directory: &DirectoryArgs, name: &str) -> Result<Self> {
+        let mut target = Self::open(directory)?;
+        match &mut target {
+            Self::Local(backend) => *backend = backend.clone().with_session(name.as_bytes())?,
+            Self::Daemon(client) => client.session = Some(name.to_owned()),
+        }
+        Ok(target)
+    }
+
     /// As [`Self::open`], for a command that a person has typed. The MCP server never calls it.
     pub fn open_as_approver(directory: &DirectoryArgs) -> Result<Self> {
         let mut target = Self::open(directory)?;
@@ -106,7 +116,7 @@ impl Target {
                 Err(homestate::Error::Locked { .. }) if Instant::now() < deadline => {
                     std::thread::sleep(LOCK_RETRY_INTERVAL)
                 }
-                result => return Ok(Self::Local(result?)),
+                result => return Ok(Self::Local(result?.with_command())),
             }
         }
     }

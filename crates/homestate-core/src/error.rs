@@ -40,6 +40,12 @@ pub enum Error {
     /// The request cannot be answered yet. Nothing was changed. The sync protocol lacks it, so no device receives it.
     #[error("{0}")]
     Unavailable(String),
+    /// See [`crate::item::OnUnread::Refuse`]. `key` is in its stored form. Nothing was changed, and no device receives it.
+    #[error(
+        "key {key:?} has another writer's version; pass the token of a read in `replaces` or in an action's `reads`, or set \
+         `overwrite`"
+    )]
+    UnreadVersion { key: String },
 }
 
 impl From<postcard::Error> for Error {

@@ -52,8 +52,8 @@ impl Item {
         self.versions.iter().map(|live| live.version).collect()
     }
 
-    /// Returns the basis of a write by `device` that names no read: the only version or all
-    /// tombstones, and in a conflict only the device's own versions.
+    /// Returns the basis of an overwrite by `device`: the only version or all tombstones, and in a conflict only the
+    /// device's own versions.
     pub fn get_blind_basis(&self, device: DeviceId, cursor_position: Position) -> CausalContext {
         if !self.is_conflict() {
             return CausalContext { supersedes: self.get_version_ids(), read_position: cursor_position };
@@ -89,6 +89,55 @@ impl Item {
             read_position: if is_current { cursor_position } else { read_position },
         }
     }
+
+    /// Returns the basis of a write without a token, whose caller has made the `read` and has written `own_versions`.
+    pub fn extend_read_basis(
+        &self,
+        mut read: CausalContext,
+        own_versions: &[Version],
+        cursor_position: Position,
+    ) -> CausalContext {
+        if self.versions.iter().any(|live| !read.supersedes.contains(&live.version)) {
+            let mut known = self.get_version_ids();
+            known.retain(|version| read.supersedes.contains(version) || own_versions.contains(version));
+            read = self.get_read_basis(&known, read.read_position, cursor_position);
+        }
+        // An older `read_position` would contest the commits that this replica has received since.
+        if self.may_hide_delete() { read } else { CausalContext { read_position: cursor_position, ..read } }
+    }
+}
+
+/// The `read_position` of a read whose position in this log is unknown, as after a restore has lost the reader's log. It
+/// precedes every purge and erasure, and proves no contest. It also precedes every enrollment, so no device has read there.
+pub const UNKNOWN_READ_POSITION: Position = 1;
+
+/// What a write without a read does about the versions that its caller has not written.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum OnUnread {
+    /// They stay, as a conflict.
+    #[default]
+    Keep,
+    /// As `Keep`, but it fails with [`crate::Error::UnreadVersion`] in place of creating a conflict with a put. For a caller
+    /// without an identity it also fails in place of adding to a conflict.
+    Refuse,
+    /// It supersedes the item's only version.
+    Overwrite,
+}
+
+/// What a replica knows about a caller.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CallerHistory {
+    /// The caller has no identity.
+    None,
+    Writes,
+    ReadsAndWrites,
+}
+
+/// The versions of an item that a caller has read or written.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CallerBasis {
+    pub basis: CausalContext,
+    pub history: CallerHistory,
 }
 
 /// What the caller of a write had read.
@@ -96,6 +145,13 @@ impl Item {
 pub struct CausalContext {
     pub supersedes: Vec<Version>,
     pub read_position: Position,
+}
+
+impl CausalContext {
+    /// Returns the basis of a read that this replica cannot interpret.
+    pub fn for_unknown_read() -> Self {
+        Self { supersedes: Vec::new(), read_position: UNKNOWN_READ_POSITION }
+    }
 }
 
 /// A put or delete that has no version yet.

@@ -2,7 +2,7 @@
 
 use crate::{
     ActorId, Cursor, DeviceId, EpochId, HouseholdId, Knowledge, Position, Result, Version,
-    item::{CausalContext, Item, PreparedWrite},
+    item::{CallerBasis, CallerHistory, CausalContext, Item, PreparedWrite},
     knowledge::VersionVector,
     limits::MAX_PAGE_VALUE_BYTES,
     scope_id::{ScopeId, ScopeKey},
@@ -130,16 +130,18 @@ pub trait ItemView {
         Ok(ReadPoint::new(self.get_household(), self.get_knowledge()?))
     }
 
-    /// Returns the basis of a write by `device` to `item` that names no read.
-    fn get_implicit_basis(&mut self, item: &Item, device: DeviceId) -> Result<CausalContext> {
-        let mut basis = item.get_blind_basis(device, self.get_knowledge()?.cursor.position);
-        // A marker has the cloud's device too.
-        for live in item.versions.iter().filter(|_| device == DeviceId::CLOUD && item.is_conflict()) {
-            if !self.is_requested_write(live.version, live.device, live.position)? {
-                basis.supersedes.retain(|version| *version != live.version);
+    /// Returns the versions of `item` that the caller on `device` has read or written. Without a store, `device` is one
+    /// writer whose reads are unknown.
+    fn get_caller_basis(&mut self, item: &Item, device: DeviceId) -> Result<CallerBasis> {
+        let mut supersedes = Vec::new();
+        for live in item.versions.iter().filter(|live| live.device == device) {
+            // A marker has the cloud's device too.
+            if device != DeviceId::CLOUD || self.is_requested_write(live.version, device, live.position)? {
+                supersedes.push(live.version);
             }
         }
-        Ok(basis)
+        let basis = CausalContext { supersedes, ..item.get_blind_basis(device, self.get_knowledge()?.cursor.position) };
+        Ok(CallerBasis { basis, history: CallerHistory::Writes })
     }
 
     /// Reports whether the authority made the write for a request of `device`. Only then is its actor derived from the

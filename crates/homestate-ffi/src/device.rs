@@ -142,7 +142,7 @@ impl Device {
 
     /// Saves every line of a JSON Lines file in UTF-8 or UTF-16, or none if one is invalid, and returns their number.
     pub fn import_file(&self, path: String) -> Result<u64> {
-        Ok(binding::import_file(&*self.get_handle()?, &path)?)
+        Ok(self.get_handle()?.import(binding::open_lines(&path)?)?)
     }
 
     /// Executes an operation of the HTTP API, such as `budget/transfer`, and returns its result as JSON.
@@ -150,7 +150,7 @@ impl Device {
     pub fn call(&self, operation: String, parameters_json: String) -> Result<String> {
         let request = (find_operation(Availability::Device, &operation)?.parse_body)(parameters_json.as_bytes())?;
         let device = self.get_handle()?;
-        let response = self.process.runtime.block_on(LocalBackend::new(device.clone()).execute(request))?;
+        let response = self.process.runtime.block_on(LocalBackend::for_binding(device.clone()).execute(request))?;
         Ok(serde_json::to_string(&response)?)
     }
 

@@ -123,6 +123,31 @@ fn unpack_writes(mut input: &[u8]) -> Option<Vec<crate::Write>> {
     (0..write_count).map(unpack_write).collect()
 }
 
+/// The reads of a call whose result may never reach the application, because that has cancelled it.
+#[derive(uniffi::Object)]
+pub struct DeferredReads(parking_lot::Mutex<homestate::DeferredReads>);
+
+#[uniffi::export]
+impl DeferredReads {
+    /// Call it when the application receives the result.
+    pub fn record_reads(&self) {
+        std::mem::take(&mut *self.0.lock()).record();
+    }
+}
+
+/// Until `end_deferred_reads`, no read of this thread counts for a write without a token.
+#[uniffi::export]
+pub fn begin_deferred_reads() {
+    homestate::DeferredReads::begin();
+}
+
+#[uniffi::export]
+pub fn end_deferred_reads() -> Option<std::sync::Arc<DeferredReads>> {
+    Some(homestate::DeferredReads::end())
+        .filter(|reads| !reads.is_empty())
+        .map(|reads| DeferredReads(reads.into()).into())
+}
+
 /// A page whose items count as read only once they are passed to `record_page_read`.
 #[derive(uniffi::Object)]
 pub struct PrefetchedPage {

@@ -85,9 +85,10 @@ impl Device {
     }
 
     #[napi]
-    pub async fn import_file(&self, path: String) -> Result<f64> {
+    pub async fn import_file(&self, path: String, overwrite: bool) -> Result<f64> {
         let call = self.begin_call()?;
-        block_in_place(|| binding::import_file(&call, &path)).map(|count| count as f64).map_err(convert_error)
+        let import = || call.get_backend().import_lines(None, overwrite, binding::open_lines(&path)?);
+        block_in_place(import).map(|imported| imported.imported_writes as f64).map_err(convert_error)
     }
 
     #[napi]

@@ -53,7 +53,7 @@ impl Device {
         self.run_erasure(request).await.map_err(|error| self.decode_error(error))?;
         self.find_erasure_token(&prefix)?
             .iter()
-            .for_each(|token| caller.unwrap_or(self.get_caller()).record_read(token));
+            .for_each(|token| caller.unwrap_or(self.get_caller()).record_page(token, [None, None]));
         Ok(())
     }
 

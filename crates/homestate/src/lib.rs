@@ -57,8 +57,9 @@ pub use self::{
     options::Options,
     scopes::{ScopedItem, ScopedPage, ScopedStore},
     store::{
-        Caller, Change, ChangePage, FORMAT_VERSION, ImportSummary, ItemPage, ItemRead, KeptWrites, LeafSubscription,
-        PageRequest, SearchHits, SearchOptions, Status, Store, StoreTransaction, VersionSummary, Write,
+        Caller, Change, ChangePage, DeferredReads, FORMAT_VERSION, ImportSummary, ItemPage, ItemRead, KeptWrites,
+        LeafSubscription, PageRequest, SearchHits, SearchOptions, Status, Store, StoreTransaction, VersionSummary,
+        Write,
     },
     subscription::Subscription,
 };

@@ -8,7 +8,7 @@ export interface AddonDevice {
   call(operation: string, parametersJson: string, isApprover: boolean): Promise<string>;
   waitForCommit(knownCount?: number): Promise<number | null>;
   subscribeEffects(filterJson: string): Promise<{ receiveEffect(): Promise<string | null> }>;
-  importFile(path: string): Promise<number>;
+  importFile(path: string, overwrite: boolean): Promise<number>;
   setBackgroundSync(isEnabled: boolean): Promise<void>;
   notifyNetworkAvailable(): Promise<void>;
   suspend(): Promise<void>;

@@ -21,14 +21,15 @@ async function readEndpoint(path: string): Promise<{ url: string; handlerUrl: st
   return { url: `http://${http_address}`, handlerUrl: `http://${handler_address}`, token };
 }
 
-/** A device that `homestate serve` runs. Several processes may share it. */
+/** A device that `homestate serve` runs. Several processes may share it, and each client is a writer of its own. */
 export class DaemonClient extends DeviceClient {
+  readonly #session = crypto.randomUUID();
   #transport: HttpTransport;
   #handlerTransport: HttpTransport;
 
   constructor(options: DaemonOptions) {
     super();
-    this.#transport = new HttpTransport([options.url], options);
+    this.#transport = new HttpTransport([options.url], { ...options, session: this.#session });
     this.#handlerTransport = new HttpTransport([options.handlerUrl ?? options.url], options);
   }
 
@@ -42,8 +43,9 @@ export class DaemonClient extends DeviceClient {
     const refreshEndpoint = async () => (endpoint = await readEndpoint(path).catch(() => endpoint));
     const httpOptions = { ...options, token: () => endpoint.token };
     const client = new DaemonClient({ ...endpoint, ...httpOptions });
+    const transportOptions = { ...httpOptions, session: client.#session };
     const buildTransport = (name: "url" | "handlerUrl") =>
-      new HttpTransport([endpoint[name]], httpOptions, async () => (await refreshEndpoint())[name]);
+      new HttpTransport([endpoint[name]], transportOptions, async () => (await refreshEndpoint())[name]);
     client.#transport = buildTransport("url");
     client.#handlerTransport = buildTransport("handlerUrl");
     return client;

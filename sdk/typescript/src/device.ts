@@ -75,9 +75,12 @@ export class Device extends DeviceClient {
     return { effects: receiveEffects(), getUptimeMs: loadAddon().getUptimeMs, finishEffect };
   }
 
-  /** Saves every line of a JSON Lines file, or none if one is invalid, and returns their number. */
-  async importFile(path: string): Promise<number> {
-    return this.#device.importFile(path).catch(convertError);
+  /**
+   * Saves every line of a JSON Lines file, or none if one is invalid, and returns their number. Without `overwrite`, a line that
+   * would supersede another writer's version throws `conflict`.
+   */
+  async importFile(path: string, { overwrite = false }: { overwrite?: boolean } = {}): Promise<number> {
+    return this.#device.importFile(path, overwrite).catch(convertError);
   }
 
   /** While enabled, the device stays connected and reconnects by itself. */

@@ -38,6 +38,11 @@ export interface HttpOptions {
   attemptTimeoutMs?: number;
 }
 
+interface TransportOptions extends HttpOptions {
+  /** Is sent as `Homestate-Session`, and identifies a daemon's client as a writer. */
+  session?: string;
+}
+
 export interface EventStream {
   headers: Headers;
   events: AsyncIterable<EventSourceMessage>;
@@ -70,13 +75,13 @@ function sleep(durationMs: number, signal?: AbortSignal): Promise<void> {
 
 export class HttpTransport {
   readonly #urls: string[];
-  readonly #options: HttpOptions;
+  readonly #options: TransportOptions;
   readonly #findUrl: (() => Promise<string>) | undefined;
   /** Of the address that last worked. */
   #urlIndex: number;
 
   /** `findUrl` precedes each attempt, and returns the current address of a server that moves. */
-  constructor(urls: string[], options: HttpOptions, findUrl?: () => Promise<string>) {
+  constructor(urls: string[], options: TransportOptions, findUrl?: () => Promise<string>) {
     const invalidUrl = urls.find((url) => !/^https?:\/\//.test(url) || !URL.canParse(url));
     if (urls.length === 0 || invalidUrl !== undefined) {
       throw new HomestateError(
@@ -169,9 +174,10 @@ export class HttpTransport {
   }
 
   async #send(url: string, request: RequestInit): Promise<Response> {
-    const { token } = this.#options;
+    const { token, session } = this.#options;
     const authorization = `Bearer ${(typeof token === "string" ? token : await token()).trim()}`;
     const headers = new Headers({ authorization, "content-type": "application/json" });
+    if (session) headers.set("homestate-session", session);
     const rejectAsUnavailable = (cause: unknown) => Promise.reject(buildUnavailableError(url, cause));
     const response = await fetch(url, { ...request, headers }).catch(rejectAsUnavailable);
     if (response.ok) return response;

@@ -2,25 +2,18 @@
 
 mod callers;
 mod effects;
+mod reads;
 
 use std::{io::BufRead, sync::Arc, time::Duration};
 
 use futures::{Stream, StreamExt, stream::BoxStream};
 use homestate::{Caller, Device, StoreTransaction};
-use homestate_core::Version;
-use parking_lot::Mutex;
 use tokio::task::block_in_place;
 use tokio_stream::wrappers::WatchStream;
 
-pub use self::effects::DefaultHandler;
-use self::{
-    callers::{Callers, IdentifiedWrites},
-    effects::EffectRouter,
-};
-use crate::{
-    Backend, Error, ErrorCode, Imported, Operation, PendingEffect, Request, Response, Result, StreamEffects,
-    operations::overwrites::check_overwrite,
-};
+use self::{callers::Callers, effects::EffectRouter};
+pub use self::{effects::DefaultHandler, reads::PendingReads};
+use crate::{Backend, Error, ErrorCode, Imported, Operation, PendingEffect, Request, Response, Result, StreamEffects};
 
 const PERMIT_TIMEOUT: Duration = Duration::from_secs(3);
 const PERMIT_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -36,11 +29,8 @@ pub struct LocalBackend {
     device: Device,
     pub(crate) effects: Arc<EffectRouter>,
     callers: Arc<Callers>,
-    /// The caller of the current request, if it has a name.
+    /// The caller of the current request, unless it has no identity.
     caller: Option<Arc<Caller>>,
-    /// The current request is from a `homestate` command or MCP server.
-    is_command: bool,
-    identified_writes: Arc<Mutex<IdentifiedWrites>>,
     /// The current request is from a person, or from code that has the store open, and never from the assistant.
     has_approver_rights: bool,
     /// Set by `serve --offline`.
@@ -49,17 +39,13 @@ pub struct LocalBackend {
 
 impl LocalBackend {
     pub fn new(device: Device) -> Self {
-        let (effects, callers, identified_writes) = Default::default();
-        Self {
-            device,
-            effects,
-            callers,
-            caller: None,
-            is_command: false,
-            has_approver_rights: false,
-            identified_writes,
-            is_cloud_disabled: false,
-        }
+        let (effects, callers) = Default::default();
+        Self { device, effects, callers, caller: None, has_approver_rights: false, is_cloud_disabled: false }
+    }
+
+    /// Returns the backend of a binding. Its reads and writes are those of the device's handle.
+    pub fn for_binding(device: Device) -> Self {
+        Self { caller: Some(Caller::for_binding(&device).into()), ..Self::new(device) }
     }
 
     pub fn with_cloud_disabled(self, is_cloud_disabled: bool) -> Self {
@@ -71,8 +57,15 @@ impl LocalBackend {
         Ok(Self { caller: Some(self.callers.get_or_create(name)?), ..self })
     }
 
-    pub fn with_command(self, is_command: bool) -> Self {
-        Self { is_command, ..self }
+    /// Returns a backend whose writes without a token supersede only the writes of the session `name`.
+    pub fn with_session(self, name: &[u8]) -> Result<Self> {
+        callers::validate_name(name)?;
+        Ok(Self { caller: Some(Caller::for_session(name).into()), ..self })
+    }
+
+    /// Returns a backend for one `homestate` command.
+    pub fn with_command(self) -> Self {
+        Self { caller: self.device.get_directory().map(|directory| Caller::for_commands(directory).into()), ..self }
     }
 
     pub fn with_approver_rights(self, has_approver_rights: bool) -> Self {
@@ -103,25 +96,14 @@ impl LocalBackend {
         if self.read_store(is_protected)? { Err(refusal) } else { Ok(()) }
     }
 
-    /// Attributes `versions` to the client of the current request.
-    pub(crate) fn record_writes(&self, versions: &[Version]) {
-        if self.is_command || self.caller.is_some() {
-            self.identified_writes.lock().insert_versions(versions);
-        }
+    /// Returns the caller of the current request. A request without an identity is a caller of its own.
+    pub fn get_caller(&self) -> Arc<Caller> {
+        self.caller.clone().unwrap_or_else(|| Caller::for_anonymous_clients().into())
     }
 
-    /// Reports whether `version` is known not to be a write of an anonymous client.
-    pub(crate) fn is_foreign_write(&self, version: Version) -> bool {
-        self.identified_writes.lock().contains(version)
-    }
-
-    pub fn get_caller(&self) -> Option<Arc<Caller>> {
-        self.caller.clone()
-    }
-
-    /// An action or a report of the handle would supersede the writes of other clients' held actions.
-    pub(crate) fn get_action_caller(&self) -> Arc<Caller> {
-        self.get_caller().unwrap_or_else(|| Caller::for_anonymous_clients().into())
+    /// As [`Self::get_caller`], for a request with the field `overwrite`.
+    pub(crate) fn get_writer(&self, overwrite: bool) -> Arc<Caller> {
+        if overwrite { self.get_caller().with_overwrite().into() } else { self.get_caller() }
     }
 
     pub fn get_device(&self) -> &Device {
@@ -169,25 +151,31 @@ impl LocalBackend {
         self.device.run_effects().await;
     }
 
-    /// Without `overwrite`, an anonymous client's import fails if it would supersede another writer's version.
     pub fn import_lines(&self, scope: Option<&str>, overwrite: bool, input: impl BufRead) -> Result<Imported> {
-        let (is_exempt, mut refusal) = (overwrite || self.is_command || self.caller.is_some(), None);
-        let (principal, is_foreign) = (self.device.get_principal(), |version| self.is_foreign_write(version));
-        let check_write = |view: &mut StoreTransaction<'_>, write: &homestate::Write| {
-            if !is_exempt {
-                refusal = check_overwrite(view, &write.key, write.value.is_none(), principal, &is_foreign, None).err();
-            }
-            refusal.as_ref().map_or(Ok(()), |error| Err(homestate_core::Error::InvalidInput(error.to_string()).into()))
-        };
-        let result = block_in_place(|| {
-            self.device.open_scope(scope)?.import_with_check(self.caller.clone(), input, check_write)
-        });
-        let summary = result.map_err(|error| refusal.map_or(error.into(), |refusal| self.decode_error(refusal)))?;
+        let import = || self.device.open_scope(scope)?.import_as(Some(self.get_writer(overwrite)), input);
+        let summary = block_in_place(import).map_err(|error| self.decode_error(error.into()))?;
         Ok(Imported { imported_writes: summary.write_count, transaction_count: summary.transaction_count })
     }
 
-    /// Replaces the stored keys and names that `error` quotes.
-    fn decode_error(&self, error: Error) -> Error {
+    /// As [`Backend::execute`], for a response that may not reach its client.
+    pub async fn execute_with_reads(&self, request: Request) -> Result<(Response, PendingReads)> {
+        let page = if let Request::List(list) = &request { list.page.clone() } else { None };
+        let response = request.execute_on_device(self).await.map_err(|error| self.decode_error(error))?;
+        let reads = self.caller.clone().map(|caller| PendingReads::new(caller, page, &response));
+        Ok((response, reads.unwrap_or_default()))
+    }
+
+    /// Replaces the stored keys and names that `error` quotes, and completes the refusal of an unread version.
+    fn decode_error(&self, mut error: Error) -> Error {
+        if error.unread_key.is_some() {
+            if self.caller.is_none() {
+                error.message +=
+                    ". Only a client with the header `Homestate-Caller` or `Homestate-Session` has versions of its own";
+            }
+            if let Err(read_error) = self.read_store(|view| error.add_unread_item(view)) {
+                error = read_error;
+            }
+        }
         match error.has_stored_form() {
             true => error.decode(&block_in_place(|| self.device.load_scopes()).unwrap_or_default()),
             false => error,
@@ -209,7 +197,9 @@ impl LocalBackend {
 
 impl Backend for LocalBackend {
     async fn execute(&self, request: Request) -> Result<Response> {
-        request.execute_on_device(self).await.map_err(|error| self.decode_error(error))
+        let (response, reads) = self.execute_with_reads(request).await?;
+        reads.record();
+        Ok(response)
     }
 
     async fn subscribe(&self) -> Result<BoxStream<'static, ()>> {

@@ -11,8 +11,8 @@ use tokio::task::block_in_place;
 
 use super::{read::build_page_error, sync::OPTIONAL_SYNC_TIMEOUT};
 use crate::{
-    Action, ActionState, ActionStatus, LocalBackend, Outcome, Report, Result, check_report_overwrites, convert_timeout,
-    find_overwrite, is_saved_action, item::is_false, local::ExecuteOnDevice, resolve_limit,
+    Action, ActionState, ActionStatus, LocalBackend, Outcome, Report, Result, convert_timeout, item::is_false,
+    local::ExecuteOnDevice, resolve_limit,
 };
 
 pub const DEFAULT_ACTION_TIMEOUT_S: f64 = 15.0;
@@ -30,11 +30,10 @@ pub struct SubmitAction {
     /// the current item.
     #[serde(default, skip_serializing_if = "is_false")]
     pub overwrite: bool,
-    /// A unique name of a client without `Homestate-Caller`. The action's writes supersede those of that client's
-    /// earlier held actions. Ignored by a cloud node.
+    /// As the header `Homestate-Session`, for a request without one. Ignored by a cloud node.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub session: Option<String>,
-    /// With `session`, the client's reads of keys that the action writes. They select what those writes supersede,
+    /// The client's reads of keys that the action writes. They select what those writes supersede,
     /// and the gate does not check them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub session_reads: Vec<ReadToken>,
@@ -43,46 +42,25 @@ pub struct SubmitAction {
 impl ExecuteOnDevice for SubmitAction {
     async fn execute(self, backend: &LocalBackend) -> Result<ActionStatus> {
         let timeout = convert_timeout(self.timeout_s.unwrap_or(DEFAULT_ACTION_TIMEOUT_S))?;
-        if !self.overwrite {
-            check_overwrites(backend, &self.action, &self.session_reads).await?;
-        }
-        let caller = Some(build_submitter(backend, self.session.as_deref(), &self.session_reads));
-        let status = match backend.require_cloud() {
+        let caller = Some(build_submitter(backend, self.overwrite, self.session.as_deref(), &self.session_reads));
+        Ok(match backend.require_cloud() {
             Ok(device) if !self.offline => device.run_action_as(caller, self.action, timeout).await?,
             _ => backend.get_device().run_action_offline_as(caller, self.action).await?,
-        };
-        backend.record_writes(&status.write_versions);
-        Ok(status)
+        })
     }
 }
 
-/// Fails if an anonymous client's new action would supersede another writer's version that it has not read.
-pub(super) async fn check_overwrites(
-    backend: &LocalBackend,
-    action: &Action,
-    session_reads: &[ReadToken],
-) -> Result<()> {
-    if action.iter_writes().next().is_none() || backend.get_caller().is_some() {
-        return Ok(());
-    }
-    let (principal, is_foreign) = (backend.get_device().get_principal(), |version| backend.is_foreign_write(version));
-    let stored = block_in_place(|| backend.get_device().encode_action(action.clone()))?;
-    let refusal = backend.read_store(|view| find_overwrite(view, &stored, session_reads, principal, &is_foreign))?;
-    let Some(refusal) = refusal else { return Ok(()) };
-    let lookup = GetActionStatus { request_id: action.request_id.clone() }.execute(backend).await;
-    if is_saved_action(lookup, &action.request_id, principal.device)? { Ok(()) } else { Err(refusal) }
-}
-
-/// Returns the caller of a submission with these [`SubmitAction::session`] and [`SubmitAction::session_reads`].
+/// Returns the caller of a submission with these fields of [`SubmitAction`].
 pub(super) fn build_submitter(
     backend: &LocalBackend,
+    overwrite: bool,
     session: Option<&str>,
     session_reads: &[ReadToken],
 ) -> Arc<Caller> {
-    let Some(name) = session.filter(|_| backend.get_caller().is_none()) else { return backend.get_action_caller() };
-    let caller = Caller::for_session(name);
-    session_reads.iter().for_each(|token| caller.record_read(token));
-    caller.into()
+    let caller = backend.get_caller();
+    let session = session.filter(|_| caller.is_anonymous()).map(|name| Caller::for_session(name.as_bytes()));
+    let caller = session.as_ref().unwrap_or(&caller).with_session_reads(session_reads);
+    Arc::new(if overwrite { caller.with_overwrite() } else { caller })
 }
 
 pub(super) fn format_action_page(device: DeviceId, request_id: &str) -> String {
@@ -173,13 +151,8 @@ pub struct ReportOutcome {
 
 impl ExecuteOnDevice for ReportOutcome {
     async fn execute(self, backend: &LocalBackend) -> Result<ActionStatus> {
-        let (Self { request_id, report, overwrite }, caller) = (self, Some(backend.get_action_caller()));
-        if !(overwrite || report.writes.is_empty() || backend.get_caller().is_some()) {
-            let (device, is_foreign) = (backend.get_device(), |version| backend.is_foreign_write(version));
-            let (stored_id, stored) = block_in_place(|| device.encode_report(&request_id, report.clone()))?;
-            let principal = device.get_principal();
-            backend.read_store(|view| check_report_overwrites(view, &stored_id, &stored, principal, &is_foreign))?;
-        }
+        let Self { request_id, report, overwrite } = self;
+        let caller = Some(backend.get_writer(overwrite));
         Ok(match backend.require_cloud() {
             Ok(device) => device.sync_and_report_outcome(caller, &request_id, report, OPTIONAL_SYNC_TIMEOUT).await?,
             Err(_) => block_in_place(|| backend.get_device().report_outcome_as(caller, &request_id, report))?,

@@ -57,7 +57,7 @@ pub struct Erase {
 impl Erase {
     async fn execute_with(self, backend: &LocalBackend, delegation: Option<Delegation>) -> Result<Erased> {
         let (device, timeout) = (backend.require_cloud()?, get_erasure_timeout(self.wait, self.timeout_s)?);
-        device.erase_as(backend.get_caller().as_deref(), delegation, self.scope.as_deref(), &self.prefix).await?;
+        device.erase_as(Some(&backend.get_caller()), delegation, self.scope.as_deref(), &self.prefix).await?;
         finish_erasure(device, timeout).await
     }
 }

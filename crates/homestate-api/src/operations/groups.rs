@@ -5,7 +5,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
 
-use super::actions::{build_submitter, check_overwrites};
+use super::actions::build_submitter;
 use crate::{
     ActionGroup, DEFAULT_ACTION_TIMEOUT_S, GroupStatus, LocalBackend, Result, convert_timeout, item::is_false,
     local::ExecuteOnDevice,
@@ -30,15 +30,10 @@ pub struct SubmitGroup {
 impl ExecuteOnDevice for SubmitGroup {
     async fn execute(self, backend: &LocalBackend) -> Result<GroupStatus> {
         let timeout = convert_timeout(self.timeout_s.unwrap_or(DEFAULT_ACTION_TIMEOUT_S))?;
-        for action in self.group.actions.iter().filter(|_| !self.overwrite) {
-            check_overwrites(backend, action, &self.session_reads).await?;
-        }
-        let caller = Some(build_submitter(backend, self.session.as_deref(), &self.session_reads));
-        let status = match backend.require_cloud() {
+        let caller = Some(build_submitter(backend, self.overwrite, self.session.as_deref(), &self.session_reads));
+        Ok(match backend.require_cloud() {
             Ok(device) if !self.offline => device.run_group_as(caller, self.group, timeout).await?,
             _ => block_in_place(|| backend.get_device().submit_group_as(caller, self.group))?,
-        };
-        status.actions.iter().for_each(|action| backend.record_writes(&action.write_versions));
-        Ok(status)
+        })
     }
 }

@@ -11,7 +11,6 @@ mod erasure;
 mod events;
 mod groups;
 mod household;
-pub(crate) mod overwrites;
 mod read;
 mod scopes;
 mod search;
@@ -23,23 +22,8 @@ mod write;
 use std::time::Duration;
 
 pub use self::{
-    actions::*,
-    approvals::*,
-    budgets::*,
-    changes::*,
-    effects::*,
-    erasure::*,
-    events::*,
-    groups::*,
-    household::*,
-    overwrites::{check_report_overwrites, find_overwrite, is_saved_action},
-    read::*,
-    scopes::*,
-    search::*,
-    store::*,
-    subscriptions::*,
-    sync::*,
-    write::*,
+    actions::*, approvals::*, budgets::*, changes::*, effects::*, erasure::*, events::*, groups::*, household::*,
+    read::*, scopes::*, search::*, store::*, subscriptions::*, sync::*, write::*,
 };
 use crate::{Error, Result};
 

@@ -5,7 +5,7 @@
 //! if a page comes from a replica that lacks a write of the previous page's snapshot.
 
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
-use homestate::PageRequest;
+use homestate::{Device, PageRequest};
 pub use homestate_core::limits::MAX_PAGE_VALUE_BYTES;
 use homestate_core::{
     item,
@@ -57,31 +57,6 @@ pub struct ListConflicts {
     pub scope: Option<String>,
 }
 
-impl ListConflicts {
-    /// `list` takes the last key of the previous page and the limit. It returns the conflicts, the token of its read,
-    /// and their last key if more follow. `has_seen` is [`ReadPoint::is_covered_by`] for the same replica.
-    pub fn read_page(
-        &self,
-        scope: Scope,
-        has_seen: impl FnOnce(&ReadPoint) -> Result<bool>,
-        list: impl FnOnce(Option<String>, usize) -> Result<(Vec<item::Item>, ReadToken, Option<String>)>,
-    ) -> Result<ItemPage> {
-        let (first_token, after_key) =
-            self.page.as_deref().map(|text| resume_page(text, has_seen)).transpose()?.unzip();
-        let (items, token, last_key) = list(after_key, resolve_limit(self.limit)?)?;
-        if first_token.as_ref().is_some_and(|first| {
-            (first.read.coverage, first.point.origin, &first.read.selector)
-                != (Coverage::Conflicts, token.point.origin, &token.read.selector)
-        }) {
-            return Err(build_page_error());
-        }
-        let items = items.into_iter().filter_map(|item| Item::decode(scope, item, token.point.clone())).collect();
-        let (point, token) = (token.point.clone(), first_token.unwrap_or(token));
-        let next_page = last_key.map(|key| encode_page(&token, &key, point));
-        Ok(ItemPage { items, token: next_page.is_none().then_some(token), next_page })
-    }
-}
-
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct ItemPage {
     /// In key order.
@@ -113,23 +88,41 @@ impl ExecuteOnDevice for List {
 
 impl ExecuteOnDevice for ListConflicts {
     async fn execute(self, backend: &LocalBackend) -> Result<ItemPage> {
-        let device = backend.get_device();
-        let scope = device.open_scope(self.scope.as_deref())?.get_scope();
-        let list = |after_key, limit| {
-            let request = PageRequest { after_key, limit: Some(limit) };
-            if scope.get_id().is_none() {
-                let page = device.list_conflicts("", &request)?;
-                return Ok((page.items, page.token, page.next_after_key));
-            }
-            let (items, token, is_exhausted) =
-                device.fetch_stored_page(scope, &scope.encode_prefix("")?, &request, true)?;
-            let last_key = items.last().filter(|_| !is_exhausted).map(|item| item.key.clone());
-            Ok((items, token, last_key))
-        };
-        block_in_place(|| {
-            self.read_page(scope, |point| backend.read_store(|view| Ok(point.is_covered_by(view)?)), list)
-        })
+        block_in_place(|| list_conflicts(backend.get_device(), &self))
     }
+}
+
+fn list_conflicts(device: &Device, request: &ListConflicts) -> Result<ItemPage> {
+    let scope = device.open_scope(request.scope.as_deref())?.get_scope();
+    let prefix = &scope.encode_prefix("")?;
+    let has_seen = |point: &ReadPoint| Ok(device.read(|view| Ok(point.is_covered_by(view)?))?);
+    let (first_token, after_key) = request.page.as_deref().map(|text| resume_page(text, has_seen)).transpose()?.unzip();
+    let page = PageRequest { after_key, limit: Some(resolve_limit(request.limit)?) };
+    let holds_scope = device.read(|view| view.holds_prefix(prefix))?;
+    let (items, token, last_key) = if scope.get_id().is_none() {
+        let page = device.prefetch_page(prefix, &page, true)?;
+        (page.items, page.token, page.next_after_key)
+    } else {
+        let (items, token, is_exhausted) = device.fetch_stored_page(scope, prefix, &page, true)?;
+        let last_key = items.last().filter(|_| !is_exhausted).map(|item| item.key.clone());
+        (items, token, last_key)
+    };
+    if first_token.as_ref().is_some_and(|first| {
+        (first.read.coverage, first.point.origin, &first.read.selector)
+            != (Coverage::Conflicts, token.point.origin, &token.read.selector)
+    }) {
+        return Err(build_page_error());
+    }
+    let items = items.into_iter().filter_map(|item| Item::decode(scope, item, token.point.clone())).collect();
+    let (point, mut token) = (token.point.clone(), first_token.unwrap_or(token).with_coverage(Coverage::Conflicts));
+    // A leaf lists only the conflicts of its subscription, so its token must not stand for the others.
+    match (holds_scope, &last_key) {
+        (false, None) => token.read.coverage = Coverage::NoItems,
+        (false, Some(_)) => token.point.invalidate(),
+        (true, _) => {}
+    }
+    let next_page = last_key.map(|key| encode_page(&token, &key, point));
+    Ok(ItemPage { items, token: next_page.is_none().then_some(token), next_page })
 }
 
 pub fn get_item(view: &mut dyn ItemView, request: &Get) -> Result<Item> {
@@ -231,6 +224,11 @@ pub(crate) fn format_point(point: ReadPoint) -> String {
 fn encode_page(token: &ReadToken, last_key: &str, point: ReadPoint) -> String {
     let cursor = format!("{token}.{}", URL_SAFE_NO_PAD.encode(last_key));
     if point == token.point { cursor } else { format!("{cursor}.{}", format_point(point)) }
+}
+
+/// Returns the token of the first page from the cursor of a later one.
+pub(crate) fn parse_page_token(cursor: &str) -> Option<ReadToken> {
+    cursor.split('.').next()?.parse().ok()
 }
 
 /// Returns the token of the first page, and the last key of the previous one.

@@ -1,24 +1,22 @@
 //! Puts, deletes and transactions.
 
-use std::collections::HashSet;
+use std::{collections::HashSet, sync::Arc};
 
 use base64::{Engine, engine::general_purpose::STANDARD};
 use bytes::Bytes;
-use homestate::StoreTransaction;
+use homestate::{Caller, StoreTransaction};
 use homestate_core::{
-    Principal, Version,
+    Version,
     contract::{JsonText, WriteId},
     delegation::Delegation,
     limits,
     scope::Scope,
     token::ReadToken,
-    view::ItemView,
 };
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
 
-use super::overwrites::check_overwrite;
 use crate::{Error, LocalBackend, Result, deserialize_value, item::is_false, local::ExecuteOnDevice};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
@@ -116,24 +114,7 @@ pub struct DecodedWrite {
     pub replaces: Option<ReadToken>,
     /// It is no part of the content that a `request_id` identifies.
     #[serde(skip)]
-    overwrite: bool,
-}
-
-impl DecodedWrite {
-    /// Fails if this write by `principal` names no read, lacks `overwrite`, and would supersede another writer's put. The
-    /// write must take its basis from the same `view`, so that it supersedes no version that this check has not seen.
-    /// `is_foreign` selects the versions of its device that another of its clients wrote.
-    pub fn check_overwrite(
-        &self,
-        view: &mut dyn ItemView,
-        principal: &Principal,
-        is_foreign: &dyn Fn(Version) -> bool,
-    ) -> Result<()> {
-        if self.replaces.is_some() || self.overwrite {
-            return Ok(());
-        }
-        check_overwrite(view, &self.key, self.value.is_none(), principal, is_foreign, Some("replaces"))
-    }
+    pub overwrite: bool,
 }
 
 impl ItemWrite {
@@ -198,25 +179,26 @@ impl From<Delete> for Write {
 
 impl ExecuteOnDevice for Put {
     async fn execute(self, backend: &LocalBackend) -> Result<Written> {
-        Ok(Written { version: save_writes(backend, self.into(), None)?[0] })
+        Ok(Written { version: save_writes(backend, backend.get_caller(), self.into(), None)?[0] })
     }
 }
 
 impl ExecuteOnDevice for Delete {
     async fn execute(self, backend: &LocalBackend) -> Result<Written> {
-        Ok(Written { version: save_writes(backend, self.into(), None)?[0] })
+        Ok(Written { version: save_writes(backend, backend.get_caller(), self.into(), None)?[0] })
     }
 }
 
 impl ExecuteOnDevice for Write {
     async fn execute(self, backend: &LocalBackend) -> Result<WrittenTransaction> {
-        Ok(WrittenTransaction { versions: save_writes(backend, self, None)? })
+        Ok(WrittenTransaction { versions: save_writes(backend, backend.get_caller(), self, None)? })
     }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct DelegatedWrite {
+    /// Its `replaces` is as a token in an action's `session_reads`, so it also supersedes the caller's own writes.
     pub write: ItemWrite,
     /// Under these prefixes the write has the device's rights.
     #[serde(default)]
@@ -228,40 +210,41 @@ pub struct DelegatedWrite {
 
 impl ExecuteOnDevice for DelegatedWrite {
     async fn execute(self, backend: &LocalBackend) -> Result<Written> {
-        let write = Write { writes: vec![self.write], overwrite: false, request_id: None, scope: self.scope };
+        let caller = backend.get_caller().with_session_reads(self.write.replaces.as_slice());
+        let writes = vec![ItemWrite { replaces: None, ..self.write }];
+        let write = Write { writes, overwrite: false, request_id: None, scope: self.scope };
         let delegation = Delegation::new(self.allowed_prefixes);
-        Ok(Written { version: save_writes(backend, write, Some(delegation))?[0] })
+        Ok(Written { version: save_writes(backend, caller.into(), write, Some(delegation))?[0] })
     }
 }
 
-fn save_writes(backend: &LocalBackend, write: Write, delegation: Option<Delegation>) -> Result<Vec<Version>> {
-    let (scoped, principal) =
-        (backend.get_device().open_scope(write.scope.as_deref())?, backend.get_device().get_principal());
+fn save_writes(
+    backend: &LocalBackend,
+    caller: Arc<Caller>,
+    write: Write,
+    delegation: Option<Delegation>,
+) -> Result<Vec<Version>> {
+    let device = backend.get_device();
+    let scoped = device.open_scope(write.scope.as_deref())?;
     let (id, decoded) = write.decode(scoped.get_scope(), &scoped.generate_nonce_seed())?;
     let convert = |DecodedWrite { key, value, replaces, .. }| homestate::Write { key, value, replaces };
-    let writes: Vec<_> = decoded.iter().cloned().map(convert).collect();
-    let (mut refusal, is_foreign) = (None, |version| backend.is_foreign_write(version));
-    let mut save = |transaction: &mut StoreTransaction<'_>| {
-        if let Some(caller) = backend.get_caller() {
-            transaction.set_caller(caller);
-        } else if let Err(error) =
-            decoded.iter().try_for_each(|write| write.check_overwrite(transaction, principal, &is_foreign))
-        {
-            // Any error rolls the transaction back.
-            return Err(homestate_core::Error::InvalidInput(refusal.insert(error).to_string()).into());
-        }
+    let save = |transaction: &mut StoreTransaction<'_>| -> homestate::Result<Vec<Version>> {
         if let Some(delegation) = &delegation {
-            let writes = writes.iter().map(|write| (write.key.as_str(), write.value.as_deref()));
+            let writes = decoded.iter().map(|write| (write.key.as_str(), write.value.as_deref()));
             delegation.declare_for_writes(transaction, writes)?;
         }
         // The receipt must replicate, and be lost, together with the writes.
-        transaction.add_stored_writes(&writes).inspect(|versions| backend.record_writes(versions))
+        let mut versions = Vec::with_capacity(decoded.len());
+        for writes in decoded.chunk_by(|write, next| write.overwrite == next.overwrite) {
+            transaction.set_caller(if writes[0].overwrite { caller.with_overwrite().into() } else { caller.clone() });
+            versions.extend(transaction.add_stored_writes(&Vec::from_iter(writes.iter().cloned().map(convert)))?);
+        }
+        Ok(versions)
     };
-    let result = block_in_place(|| {
-        backend.get_device().write(|transaction| match id {
-            Some(id) => id.save_once(transaction, principal.device, save),
+    Ok(block_in_place(|| {
+        device.write(|transaction| match id {
+            Some(id) => id.save_once(transaction, device.get_principal().device, save),
             None => save(transaction),
         })
-    });
-    result.map_err(|error| refusal.unwrap_or_else(|| error.into()))
+    })?)
 }

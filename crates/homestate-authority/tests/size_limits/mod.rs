@@ -248,7 +248,12 @@ fn new_leader_continues_to_mark_the_actions_that_one_write_contests() {
         let action = Action { reads: reads.clone(), executor: Executor::None, ..Action::new(&request_id, "book") };
         cloud.send_contract_request(OPERATOR, contract::Request::SubmitAction(action)).unwrap();
         let report = serde_json::from_str(&report).unwrap();
-        cloud.send_contract_request(OPERATOR, contract::Request::Report { request_id, report }).unwrap();
+        cloud
+            .send_contract_request(
+                OPERATOR,
+                contract::Request::Report { request_id, report, on_unread: Default::default() },
+            )
+            .unwrap();
     }
     cloud.authority.receive(PHONE, build_upload(&[build_put(PHONE, 1, "rule")]));
     let Some(Round::Append(append)) = cloud.authority.prepare_round(&mut cloud.log, 0).unwrap() else { panic!() };

@@ -136,7 +136,7 @@ pub async fn run_command(command: ActionCommand, directory: &DirectoryArgs, is_j
             let request = SubmitAction {
                 action,
                 offline,
-                overwrite: true,
+                overwrite: false,
                 session: None,
                 session_reads: Vec::new(),
                 timeout_s: timeout.map(|timeout| timeout.as_secs_f64()),
@@ -146,7 +146,7 @@ pub async fn run_command(command: ActionCommand, directory: &DirectoryArgs, is_j
         ActionCommand::SubmitGroup(SubmitArgs { file, offline, timeout, exec }) => {
             let (group, timeout_s) = (read_json(&file, "group")?, timeout.map(|timeout| timeout.as_secs_f64()));
             let request =
-                SubmitGroup { group, offline, timeout_s, overwrite: true, session: None, session_reads: Vec::new() };
+                SubmitGroup { group, offline, timeout_s, overwrite: false, session: None, session_reads: Vec::new() };
             let status = open_target()?.submit_group(request, exec.build_command(directory.get_path())).await?;
             let lines: String = status.actions.iter().map(format_status).collect();
             let output = Output::new(&status, format!("group {}: {}\n{lines}", status.group_id, status.state));

@@ -94,14 +94,21 @@ pub async fn run_command(command: ItemCommand, is_json: bool) -> Result<Output> 
                 None => (value, None),
             };
             let replaces = write.replaces.as_deref().map(str::parse).transpose()?;
-            let request =
-                Put { key, value, value_base64, replaces, overwrite: true, request_id: None, scope: write.scope.scope };
+            let request = Put {
+                key,
+                value,
+                value_base64,
+                replaces,
+                overwrite: false,
+                request_id: None,
+                scope: write.scope.scope,
+            };
             let written = Target::open(&write.directory)?.call(request).await?;
             Ok(Output::new(&written, format!("Saved version {}.", written.version)))
         }
         ItemCommand::Delete { key, write } => {
             let replaces = write.replaces.as_deref().map(str::parse).transpose()?;
-            let request = Delete { key, replaces, overwrite: true, request_id: None, scope: write.scope.scope };
+            let request = Delete { key, replaces, overwrite: false, request_id: None, scope: write.scope.scope };
             let written = Target::open(&write.directory)?.call(request).await?;
             Ok(Output::new(&written, format!("Deleted with version {}.", written.version)))
         }

@@ -53,7 +53,7 @@ pub async fn run_import(arguments: ImportArgs, directory: &DirectoryArgs) -> Res
         Target::Daemon(client) => client.import_lines(scope, spool).await,
         Target::Local(backend) => {
             let reader = ProgressReader { spool, total_bytes, progress: ProgressLine::start() };
-            backend.import_lines(scope, true, BufReader::with_capacity(CHUNK_BYTES, reader))
+            backend.import_lines(scope, false, BufReader::with_capacity(CHUNK_BYTES, reader))
         }
     };
     let imported = result.with_context(|| format!("cannot import {}", input::describe_path(&arguments.file)))?;
@@ -91,10 +91,11 @@ pub async fn run_export(scope: Option<String>, target: &Target) -> Result<Output
             if scope.is_none() {
                 report_omitted_scopes(&device.list_own_scopes()?);
             }
-            device.export_scope(scope.as_deref(), &mut output).map_err(|error| match error {
+            let tokens = device.export_scope(scope.as_deref(), &mut output).map_err(|error| match error {
                 homestate::Error::Io(error) => anyhow::Error::from(error),
                 other => other.into(),
             })?;
+            backend.get_caller().record_reads(&tokens);
         }
     }
     output.flush()?;

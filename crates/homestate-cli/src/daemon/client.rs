@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{
     Endpoint,
-    http::{COMMAND_USER_AGENT, UPTIME_HEADER},
+    http::{COMMAND_USER_AGENT, SESSION_HEADER, UPTIME_HEADER},
 };
 use crate::{exec::HANDLER_VARIABLE, input::CHUNK_BYTES};
 
@@ -35,6 +35,8 @@ pub struct DaemonClient {
     handler_url: String,
     authorization: String,
     pid: u32,
+    /// Without it the requests are those of a command.
+    pub session: Option<String>,
 }
 
 impl DaemonClient {
@@ -49,6 +51,7 @@ impl DaemonClient {
             handler_url: format!("http://{handler_address}/v1"),
             authorization: format!("Bearer {}", endpoint.token),
             pid: endpoint.pid,
+            session: None,
         }
     }
 
@@ -116,7 +119,10 @@ impl DaemonClient {
     }
 
     async fn fetch_response(&self, method: Method, path: &str, body: Body) -> Result<Response<Incoming>> {
-        let request = Request::builder()
+        let request = self
+            .session
+            .iter()
+            .fold(Request::builder(), |request, name| request.header(SESSION_HEADER, name))
             .method(method)
             .uri(format!("{}/{path}", self.base_url))
             .header(header::AUTHORIZATION, &self.authorization)

@@ -27,13 +27,14 @@ use homestate_api::{
 };
 
 use super::{
-    delivery::{PendingReads, RecordingBackend, record_delivered_reads},
+    delivery::{RecordingBackend, ResponseReads, record_delivered_reads},
     transfer::{export_lines, import_lines},
     waiting::WaitingBudget,
 };
 
 const CALLER_HEADER: &str = "homestate-caller";
-/// The `User-Agent` of the commands and the MCP server.
+pub(super) const SESSION_HEADER: &str = "homestate-session";
+/// The `User-Agent` of the commands, and of the MCP server, which also has a session.
 pub(super) const COMMAND_USER_AGENT: &str = "homestate-command";
 /// Of the effect stream's response: the daemon's reading of the clock of `deadline_uptime_ms` when it got the request.
 pub(super) const UPTIME_HEADER: &str = "homestate-uptime-ms";
@@ -86,14 +87,13 @@ impl FromRequestParts<LocalBackend> for CallerBackend {
 
     async fn from_request_parts(parts: &mut Parts, backend: &LocalBackend) -> Result<Self> {
         let is_command = parts.headers.get(header::USER_AGENT).is_some_and(|name| name == COMMAND_USER_AGENT);
-        let backend = backend
-            .clone()
-            .with_command(is_command)
-            .with_approver_rights(parts.extensions.get::<ApproverRights>().is_some());
-        match parts.headers.get(CALLER_HEADER) {
-            Some(name) => backend.with_caller(name.as_bytes()).map(Self),
-            None => Ok(Self(backend)),
-        }
+        let backend = backend.clone().with_approver_rights(parts.extensions.get::<ApproverRights>().is_some());
+        Ok(Self(match (parts.headers.get(CALLER_HEADER), parts.headers.get(SESSION_HEADER)) {
+            (Some(name), _) => backend.with_caller(name.as_bytes())?,
+            (None, Some(name)) => backend.with_session(name.as_bytes())?,
+            (None, None) if is_command => backend.with_command(),
+            (None, None) => backend,
+        }))
     }
 }
 
@@ -104,7 +104,7 @@ async fn handle_operation(
     request: Request,
 ) -> Result<Response> {
     // A write may cross an event on its way to the caller, so an event is no read.
-    let reads = backend.get_caller().filter(|_| name != CHANGE_STREAM_PATH).map(PendingReads::new);
+    let reads = (backend.get_caller().remembers_reads() && name != CHANGE_STREAM_PATH).then(ResponseReads::default);
     let backend = waiting_budget.wrap_backend(RecordingBackend(backend, reads.clone()), &request);
     let response = serve_operation(backend, Availability::Device, &name, request).await?;
     Ok((reads.map(Extension), response).into_response())

@@ -81,7 +81,7 @@ async fn open_backend(directory: &Path) -> Result<LocalBackend> {
     let deadline = Instant::now() + LOCK_TIMEOUT;
     loop {
         match &Target::open_path(directory)? {
-            Target::Local(backend) => return Ok(backend.clone()),
+            Target::Local(backend) => return Ok(LocalBackend::new(backend.get_device().clone())),
             Target::Daemon(_) if Instant::now() < deadline => tokio::time::sleep(LOCK_RETRY_INTERVAL).await,
             Target::Daemon(_) => {
                 bail!("a daemon already runs on {}; its process id is in daemon.json there", directory.display())

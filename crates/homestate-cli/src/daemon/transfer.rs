@@ -169,14 +169,14 @@ pub async fn export_lines(CallerBackend(backend): CallerBackend, uri: Uri) -> Re
             backend.get_device().export_scope(scope.as_deref(), BufWriter::with_capacity(CHUNK_BYTES, &mut output));
         let result = result
             .map_err(Error::from)
-            .and_then(|token| output.send_spool().map(|()| token).map_err(build_spool_error));
+            .and_then(|tokens| output.send_spool().map(|()| tokens).map_err(build_spool_error));
         // The client may have disconnected.
         result.map_err(|error| output.sender.blocking_send(Err(error))).ok()
     });
     let first_chunk = receiver.recv().await.transpose()?;
     let end = async move {
-        let token = export.await.map_err(|error| Error::new(ErrorCode::Internal, error))?;
-        caller.zip(token.flatten()).into_iter().for_each(|(caller, token)| caller.record_read(&token));
+        let tokens = export.await.map_err(|error| Error::new(ErrorCode::Internal, error))?;
+        caller.record_reads(&tokens.unwrap_or_default());
         Ok(Bytes::new())
     };
     let chunks = stream::iter(first_chunk.map(Ok)).chain(ReceiverStream::new(receiver)).chain(stream::once(end));

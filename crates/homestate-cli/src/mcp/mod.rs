@@ -212,7 +212,7 @@ impl Server {
         let input = input?;
         context.extensions.get::<Arc<QueuedCall>>().expect("the transport queues each call").wait_until_first().await;
         let mut session = self.session.lock().await;
-        let target = Target::open(&self.directory)?;
+        let target = Target::open_as_session(&self.directory, &session.name)?;
         // A call that has started is finished, so that an effect's outcome is recorded.
         anyhow::ensure!(!context.ct.is_cancelled(), "the request was cancelled before it started");
         let delivery = context.extensions.get::<Arc<Delivery>>().expect("the transport tracks each call");

@@ -31,10 +31,11 @@ use crate::{
 };
 
 const MAX_UNFINISHED_READS: usize = 16;
+const ACTION_REMEDY: &str = "recall it, and submit the action again";
 
 pub struct Session {
-    /// For [`SubmitAction::session`].
-    name: String,
+    /// Identifies the writes of this session in the store.
+    pub name: String,
     /// That of the current tool call, like `delivery`.
     cancellation: CancellationToken,
     delivery: Arc<Delivery>,
@@ -286,9 +287,15 @@ impl Session {
     pub async fn submit_action(&mut self, target: &Target, action: Action) -> Result<PresentedStatus> {
         let (action, attachment) = self.prepare_action(target, action).await?;
         let submitted = vec![SubmittedAction::new(&action, attachment, &self.reads)];
-        let (session, session_reads) = self.get_write_context([&action], &submitted);
-        let request =
-            SubmitAction { action, offline: self.is_offline, timeout_s: None, overwrite: true, session, session_reads };
+        let session_reads = self.list_session_reads([&action], &submitted);
+        let request = SubmitAction {
+            action,
+            offline: self.is_offline,
+            timeout_s: None,
+            overwrite: false,
+            session: None,
+            session_reads,
+        };
         let result = target.submit_action(request, self.effect_command.clone()).await;
         let statuses = self.finish_submission(target, submitted, result.map(|status| vec![status])).await?;
         Ok(statuses.into_iter().next().expect("each action has a status"))
@@ -302,26 +309,31 @@ impl Session {
             submitted.push(SubmittedAction::new(&prepared, attachment, &self.reads));
             *action = prepared;
         }
-        let (group_id, (session, session_reads)) =
-            (group.group_id.clone(), self.get_write_context(&group.actions, &submitted));
-        let request =
-            SubmitGroup { group, offline: self.is_offline, timeout_s: None, overwrite: true, session, session_reads };
+        let (group_id, session_reads) = (group.group_id.clone(), self.list_session_reads(&group.actions, &submitted));
+        let request = SubmitGroup {
+            group,
+            offline: self.is_offline,
+            timeout_s: None,
+            overwrite: false,
+            session: None,
+            session_reads,
+        };
         let result = target.submit_group(request, self.effect_command.clone()).await;
         let state = result.as_ref().map_or(ActionState::Held, |status| status.state);
         let actions = self.finish_submission(target, submitted, result.map(|status| status.actions)).await?;
         Ok(PresentedGroup { group_id, state, actions })
     }
 
-    /// Returns [`SubmitAction::session`] and [`SubmitAction::session_reads`].
-    fn get_write_context<'a>(
+    /// Returns [`SubmitAction::session_reads`].
+    fn list_session_reads<'a>(
         &self,
         actions: impl IntoIterator<Item = &'a Action>,
         submitted: &[SubmittedAction],
-    ) -> (Option<String>, Vec<ReadToken>) {
+    ) -> Vec<ReadToken> {
         let writes = Vec::from_iter(actions.into_iter().flat_map(|action| self.reads.iter_written_keys(action)));
         let mut reads: Vec<_> = writes.iter().filter_map(|key| self.reads.get_item_token(key)).collect();
         reads.extend(submitted.iter().flat_map(|action| &action.attachment.checked_reads).cloned());
-        ((!writes.is_empty()).then(|| self.name.clone()), reads)
+        reads
     }
 
     /// Keeps the attachments of the `submitted` actions for their retries, and presents the `result`.
@@ -340,6 +352,9 @@ impl Session {
         }
         let statuses = match result {
             Ok(statuses) => statuses,
+            Err(ref error) if let Some(Error { item: Some(item), .. }) = error.downcast_ref() => {
+                bail!(UnreadItem { item: Item::clone(item), remedy: ACTION_REMEDY })
+            }
             // A retry after a restart of the server has other reads. A model that took a new id would pay twice.
             Err(error) => match target.call(GetActionStatus { request_id: submitted[0].request_id.clone() }).await {
                 Ok(earlier)
@@ -450,7 +465,7 @@ impl Session {
             if is_protected {
                 require_addition(&item, write.value.as_deref().filter(|_| !is_expected))?;
             } else if !item.versions.is_empty() {
-                bail!(UnreadItem { item, remedy: "recall it, and submit the action again" });
+                bail!(UnreadItem { item, remedy: ACTION_REMEDY });
             }
             checked_reads.push(item.token);
         }
@@ -526,7 +541,11 @@ impl Session {
     }
 }
 
+/// A status request also finds another device's action, and reads `DEVICE:ID` as the action `ID`.
 async fn has_saved_action(target: &Target, request_id: &str) -> Result<bool> {
-    let lookup = target.call(GetActionStatus { request_id: request_id.to_owned() }).await;
-    Ok(is_saved_action(lookup, request_id, target.call(GetStatus {}).await?.device)?)
+    match target.call(GetActionStatus { request_id: request_id.to_owned() }).await {
+        Ok(status) => Ok(status.request_id == request_id && status.device == target.call(GetStatus {}).await?.device),
+        Err(error) if matches!(error.code, ErrorCode::Unavailable | ErrorCode::Internal) => Err(error.into()),
+        Err(_) => Ok(false),
+    }
 }

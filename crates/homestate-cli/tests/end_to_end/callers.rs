@@ -19,7 +19,7 @@ fn one_callers_read_never_changes_anothers_write() {
         planner.post(operation, read.clone());
         anonymous.post(operation, read.clone());
         put(&editor, key, "edited");
-        put(&anonymous, key, "unseen");
+        anonymous.post("put", json!({ "key": key, "value": "unseen", "overwrite": true }));
         editor.post(operation, read.clone());
         for value in ["draft", "planned"] {
             put(&planner, key, value);
@@ -196,7 +196,7 @@ fn a_held_action_without_a_caller_keeps_the_writes_of_earlier_held_actions() {
     let (planner, anonymous) = (connect_caller(&daemon, "planner"), HttpClient::for_daemon(&daemon));
     for (client, value) in [(&planner, "a"), (&anonymous, "b"), (&anonymous, "c")] {
         let action = json!({ "request_id": value, "kind": "book", "writes": [{ "key": "seat", "value": value }] });
-        assert_eq!(client.post("action/submit", json!({ "action": action }))["state"], "held");
+        assert_eq!(client.post("action/submit", json!({ "action": action, "overwrite": true }))["state"], "held");
     }
     drop(daemon);
     laptop.call(&["sync"]);

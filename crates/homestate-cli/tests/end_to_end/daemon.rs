@@ -198,7 +198,8 @@ fn a_put_that_is_retried_on_a_restored_store_is_stored_once() {
     let put_items = || {
         let daemon = phone.start_daemon(&["--offline"]);
         for key in ["created", "replaced", "superseded"] {
-            HttpClient::for_daemon(&daemon).post("put", json!({ "key": key, "value": "retried", "request_id": key }));
+            HttpClient::for_daemon(&daemon)
+                .post("put", json!({ "key": key, "value": "retried", "request_id": key, "overwrite": true }));
         }
     };
     put_items();

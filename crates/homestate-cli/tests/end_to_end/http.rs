@@ -103,7 +103,7 @@ pub fn check_paged_list(client: &HttpClient) {
     client.post("write", json!({ "writes": (["p/a", "p/b", "p/c"].map(|key| json!({ "key": key, "value": key }))) }));
     let (status, first) = client.fetch("GET", "list?prefix=p%2F&limit=2", Value::Null);
     assert_eq!((status, collect_keys(&first), &first["token"]), (200, vec!["p/a", "p/b"], &Value::Null));
-    client.post("put", json!({ "key": "p/a", "value": "changed between two pages" }));
+    client.post("put", json!({ "key": "p/a", "value": "changed between two pages", "overwrite": true }));
     let last = client.post("list", json!({ "prefix": "p/", "limit": 2, "page": first["next_page"] }));
     assert_eq!((collect_keys(&last), &last["next_page"]), (vec!["p/c"], &Value::Null));
     let action = json!({ "request_id": "paged", "kind": "plan", "reads": [last["token"]] });
@@ -117,7 +117,7 @@ pub fn check_paged_list(client: &HttpClient) {
         (&json!("paged"), &Value::Null)
     );
 
-    client.post("delete", json!({ "key": "p/b" }));
+    client.post("delete", json!({ "key": "p/b", "overwrite": true }));
     let first = client.post("changes", json!({ "prefix": "p/", "after": last["token"], "limit": 1 }));
     let second = client.post("changes", json!({ "prefix": "p/", "after": first["cursor"], "limit": 1 }));
     assert_eq!(

@@ -1,5 +1,8 @@
 //! An HTTP write that names no read does not supersede another writer's version.
 
+mod clients;
+mod properties;
+
 use serde_json::json;
 
 use crate::{http::HttpClient, support::*};
@@ -88,7 +91,9 @@ fn the_daemon_refuses_an_unread_overwrite_and_the_put_command_does_not() {
     let fixture = Fixture::start();
     let [phone, hub] = fixture.join_owners(["phone", "hub"]);
     let daemon = hub.start_daemon(&[]);
-    check_overwrites(&HttpClient::for_daemon(&daemon), &phone, || sync_devices(&[&hub]));
+    check_overwrites(&HttpClient::for_daemon(&daemon).with_header("homestate-session", "app"), &phone, || {
+        sync_devices(&[&hub])
+    });
     phone.call(&["put", "note", "phone"]);
     sync_devices(&[&phone, &hub]);
     hub.call(&["put", "note", "hub"]);
@@ -107,7 +112,7 @@ fn the_daemon_refuses_an_import_that_overwrites_and_the_import_command_does_not(
     assert_eq!((status, &error["item"]["versions"][0]["value"]), (409, &json!("phone")), "{error}");
     assert_eq!(hub.get_values("seat"), ["phone"]);
     client.post("import?overwrite=true", line.clone());
-    client.post("import", line);
+    assert_eq!(client.fetch("POST", "import", line).0, 409);
     hub.run_with_input(&["import", "-"], r#"{"key": "meal", "value": "command"}"#).expect_json(0);
     assert_eq!([hub.get_values("seat"), hub.get_values("meal")], [["client"], ["command"]]);
 }
@@ -120,7 +125,7 @@ fn the_cloud_refuses_an_unread_overwrite() {
 }
 
 #[test]
-fn an_anonymous_client_does_not_overwrite_a_command_or_a_named_caller_of_its_daemon() {
+fn an_anonymous_client_replaces_no_value_of_its_daemon_without_a_token_or_overwrite() {
     let fixture = Fixture::start();
     let [hub] = fixture.join_owners(["hub"]);
     hub.set_up_contracts();
@@ -135,7 +140,10 @@ fn an_anonymous_client_does_not_overwrite_a_command_or_a_named_caller_of_its_dae
         let (status, error) = client.fetch("POST", "put", build_put(key, "first"));
         assert_eq!((status, hub.get_values(key).concat()), (409, "other".to_owned()), "{key}");
         client.post("put", json!({ "key": key, "value": "first", "replaces": error["item"]["token"] }));
-        client.post("put", build_put(key, "second"));
+        let (status, error) = client.fetch("POST", "put", build_put(key, "second"));
+        assert!(status == 409 && error["error"].as_str().unwrap().contains("Homestate-Caller"), "{error}");
+        assert_eq!(hub.get_values(key), ["first"]);
+        client.post("put", json!({ "key": key, "value": "second", "overwrite": true }));
         assert_eq!(hub.get_values(key), ["second"]);
     }
 }

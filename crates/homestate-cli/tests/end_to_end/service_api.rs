@@ -34,7 +34,8 @@ fn retried_write_is_stored_once_by_any_node_and_by_the_daemon() {
     let [phone] = fixture.join_owners(["phone"]);
     let daemon = phone.start_daemon(&["--offline"]);
     let base_url = format!("http://{}/v1", daemon.get_field("http_address"));
-    let build_daemon_client = |_| HttpClient::new(base_url.clone(), daemon.get_field("token"));
+    let build_daemon_client =
+        |_| HttpClient::new(base_url.clone(), daemon.get_field("token")).with_header("homestate-session", "app");
     let build_node_client = |index| build_client(&fixture, index, &fixture.household);
     for clients in [[0, 1].map(build_node_client), [0, 1].map(build_daemon_client)] {
         let get_seat = || clients[0].post("get", json!({ "key": "seat" }));

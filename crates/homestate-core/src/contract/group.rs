@@ -50,8 +50,10 @@ pub(super) fn submit_group(context: &mut Context<'_>, group: ActionGroup) -> Res
     let (device, group_id, actions) = (context.principal.device, group.group_id.clone(), group.into_actions()?);
     let mut undecided = Vec::new();
     for action in &actions {
-        let (id, submission) =
-            (ActionId::new(&action.request_id, device), action.prepare(context.transaction, device)?);
+        let (id, submission) = (
+            ActionId::new(&action.request_id, device),
+            action.prepare_at_gate(context.transaction, context.principal)?,
+        );
         crate::scope::Scopes::check_submitted_id(context.transaction, &id, context.principal)?;
         match get_record(context.transaction, &id)? {
             Some(record) => id.check_content(&record.content_hash, &submission.content_hash)?,

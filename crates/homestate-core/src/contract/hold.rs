@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, btree_map::Entry};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ActionId, ActionRecord, Cause, Decision, GateReply, Reason, Relations, Submission, Transition, get_record_or_hold,
-    outbox,
+    ActionId, ActionRecord, Cause, Decision, GateReply, Predecessors, Reason, Relations, Submission, Transition,
+    get_record_or_hold, outbox,
     relations::{Readiness, check_dependencies},
     suspension::find_suspension,
     sync_wait::SyncWaits,
@@ -19,7 +19,7 @@ pub(super) use crate::model::hold_index::{Condition, IndexEntry};
 pub use crate::model::hold_index::{HoldIndex, MAX_HELD_ACTIONS, MAX_HELD_PER_MEMBER};
 use crate::{
     Principal, Result, escrow,
-    model::{hold_index::INDEX_KEY, record::select_records},
+    model::{hold_index::INDEX_KEY, predecessors::MAX_PREDECESSORS, record::select_records},
     request::Context,
     system::{self, SystemKey},
     view::ItemView,
@@ -214,9 +214,36 @@ pub(super) fn store_content(
         false => context.transaction.get_item(&key)?.is_absent(),
     };
     if is_missing {
+        if !content.principal.has_store() && context.transaction.get_versions(&key)?.is_absent() {
+            find_held_predecessors(context.transaction, id, &content.submission)?.store(context.transaction, id)?;
+        }
         system::write_value(context.transaction, &key, content)?;
     }
     if condition == Condition::Dependencies { extension.relations.store(context.transaction, id) } else { Ok(()) }
+}
+
+/// Returns the other held actions of the submitter of `id` that write a key of `submission`. A device lists those itself.
+fn find_held_predecessors(view: &mut dyn ItemView, id: &ActionId, submission: &Submission) -> Result<Predecessors> {
+    let mut free_counts = BTreeMap::from_iter(submission.writes.iter().map(|write| (&write.key, MAX_PREDECESSORS)));
+    let mut predecessors = Predecessors::default();
+    for (held_id, _) in HoldIndex::load(view)?.0.iter().rev().filter(|(held, _)| held.device == id.device && held != id)
+    {
+        if free_counts.is_empty() {
+            break;
+        }
+        let Some(held) = get_held_submission(view, held_id)? else { continue };
+        let mut is_predecessor = false;
+        for write in held.iter_writes() {
+            if let Some(free_count) = free_counts.get_mut(&write.key) {
+                (*free_count, is_predecessor) = (*free_count - 1, true);
+                if *free_count == 0 {
+                    free_counts.remove(&write.key);
+                }
+            }
+        }
+        predecessors.0.extend(is_predecessor.then_some((held.request_id, held.content_hash)));
+    }
+    Ok(predecessors)
 }
 
 pub(super) fn delete_content(context: &mut Context<'_>, id: &ActionId) -> Result<()> {

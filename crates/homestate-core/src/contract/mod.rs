@@ -74,6 +74,7 @@ pub use self::{
         ContestedWatches, ContestingWrites, MAX_WATCHED_ACTIONS, ReuploadWatches, ServiceWatches, WATCH_DURATION_MS,
         contest_action, decode_watched_id, mark_contested,
     },
+    write_basis::{UnreadWrite, prepare_basis},
 };
 use self::{
     gate::GateInput,
@@ -93,6 +94,7 @@ pub use crate::model::{
     get_record_or_hold, get_record_position, has_lost_fingerprint, is_same_content, list_actions, list_policies,
     list_unrefused_actions, record_lost_commits, resolve_action, validate_group_size, write_record,
 };
+pub use crate::model::{predecessors::MAX_PREDECESSORS, record::limit_read_positions};
 use crate::{
     DeviceId, Error, Result, Role, Version,
     escrow::{self, HolderId},
@@ -126,7 +128,7 @@ pub fn begin_request(context: &mut Context<'_>, request: Request) -> Result<Answ
         }
         Request::SubmitAction(action) => {
             let (view, device) = (&mut *context.transaction, context.principal.device);
-            let mut submission = action.prepare(view, device)?;
+            let mut submission = action.prepare_at_gate(view, context.principal)?;
             approval::omit_private_payload(context.principal, &mut submission, false);
             crate::scope::Scopes::check_submitted_id(
                 view,
@@ -170,9 +172,9 @@ fn answer_request(context: &mut Context<'_>, request: Request) -> Result<Respons
             resume::expire_action(context, &id)?;
             return credit_and_respond(context, &id);
         }
-        Request::Report { request_id, report } => {
+        Request::Report { request_id, report, on_unread } => {
             let (id, record) = resolve_action(context.transaction, &request_id, device)?;
-            report_outcome(context.transaction, context.principal, &id, record, report)?;
+            report_outcome(context.transaction, context.principal, &id, record, report, &on_unread.into())?;
             return credit_and_respond(context, &id);
         }
         Request::Refund { request_id, refund_id, amount } => {

@@ -6,8 +6,9 @@
 
 use super::{
     ACTION_PREFIX, ActionId, ActionRecord, Cause, Commit, ContentHash, EffectResult, Executor, Report, Transition,
-    WriteId, apply_transition, check_write_permission, get_record, is_same_content, permit::skip_stopped_effect,
-    write_basis::prepare_writes,
+    WriteId, apply_transition, check_write_permission, get_record, is_same_content,
+    permit::skip_stopped_effect,
+    write_basis::{UnreadWrite, WriteBases},
 };
 use crate::{
     Cursor, DeviceId, Error, Principal, Result, Role, Version, escrow,
@@ -20,6 +21,7 @@ use crate::{
     },
     request::Context,
     system,
+    token::BasisOptions,
     view::{ItemView, Transaction},
 };
 
@@ -65,8 +67,9 @@ pub fn report_outcome(
     id: &ActionId,
     record: ActionRecord,
     report: Report,
+    options: &BasisOptions,
 ) -> Result<ActionRecord> {
-    report.prepare(transaction, principal.device)?.apply(transaction, principal, id, record)
+    report.prepare(transaction, principal.device, options)?.apply(transaction, principal, id, record)
 }
 
 /// A [`Report`] whose writes have a basis, so that they never overwrite a write that arrives later.
@@ -79,25 +82,23 @@ pub struct PreparedReport {
     writes: Vec<PreparedWrite>,
     /// Identifies the log to which the read positions of `writes` belong.
     cursor: Cursor,
+    unread: Option<UnreadWrite>,
 }
 
 impl Report {
-    /// Reports whether `view` has this report on the action `id`. Only one with writes or a result has a receipt.
-    pub fn has_receipt(&self, view: &mut dyn ItemView, id: &ActionId) -> Result<bool> {
-        Ok(WriteId::for_report(id, hash_report(self)?).find_versions(view, id.device)?.is_some())
-    }
-
     /// Fixes what the writes supersede, as `device` sees them in `view`.
-    pub fn prepare(&self, view: &mut dyn ItemView, device: DeviceId) -> Result<PreparedReport> {
+    pub fn prepare(&self, view: &mut dyn ItemView, device: DeviceId, options: &BasisOptions) -> Result<PreparedReport> {
         self.writes.iter().try_for_each(|write| view.check_subscribed(&write.key))?;
+        let mut bases = WriteBases::new(device, &[], options);
         Ok(PreparedReport {
             result: EffectResult { outcome: self.outcome, charged: self.charged, result: self.result.clone() },
             report_hash: hash_report(self)?,
             version_1_hash: parse_byte_arrays(&self.writes)
                 .map(|writes| hash_report(&Self { writes, ..self.clone() }))
                 .transpose()?,
-            writes: prepare_writes(view, device, &self.writes, &[])?,
+            writes: bases.prepare_writes(view, &self.writes)?,
             cursor: view.get_knowledge()?.cursor,
+            unread: bases.unread,
         })
     }
 }
@@ -138,7 +139,7 @@ impl PreparedReport {
         (prefix, id): (&str, &ActionId),
         mut record: ActionRecord,
     ) -> Result<ActionRecord> {
-        let Self { result, report_hash, version_1_hash, writes, cursor } = self;
+        let Self { result, report_hash, version_1_hash, writes, cursor, unread } = self;
         check_settlement_permission(principal, id)?;
         let known_hash = record.get_commit().and_then(|commit| commit.report_hash);
         let is_known = |hash| known_hash.is_some_and(|known| is_same_content(&known, &hash));
@@ -154,6 +155,7 @@ impl PreparedReport {
         let save =
             |transaction: &mut (dyn Transaction + '_)| -> Result<Vec<Version>> {
                 check_write_permission(transaction, principal, &writes)?;
+                unread.map_or(Ok(()), |unread| unread.refuse(transaction, principal))?;
                 record.decision.apply(Transition::Report(result, report_hash))?;
                 system::write_value(transaction, &id.build_key(prefix), &record)?;
                 // A replica of an earlier release writes no receipt.

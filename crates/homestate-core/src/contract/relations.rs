@@ -7,7 +7,7 @@
 use rustc_hash::FxHashSet;
 
 use super::{
-    ActionId, ActionRecord, Cause, Commit, Executor, GroupMembership, Outcome, Reason, Relations, WriteId, get_record,
+    ActionId, ActionRecord, Cause, Commit, Executor, GroupMembership, Outcome, Reason, Relations, get_record,
     get_record_or_hold,
     hold::{self, Condition, HoldIndex, IndexEntry},
     outbox,
@@ -167,13 +167,7 @@ impl RelatedWrites {
             for request_id in request_ids {
                 let id = ActionId::new(request_id, submitter);
                 let Some(record) = get_record(view, &id)? else { continue };
-                let Some(commit) = record.get_commit() else { continue };
-                let all_writes = commit.writes.iter().chain(&record.details.earlier_writes.0);
-                versions.extend(all_writes.flat_map(|(last, count)| last.list_through(*count)));
-                if commit.outcome == Some(Outcome::Succeeded) {
-                    versions
-                        .extend(WriteId::for_success(request_id).find_versions(view, submitter)?.into_iter().flatten());
-                }
+                versions.extend(record.list_written_versions(view, &id)?);
             }
             Ok(versions)
         };

@@ -14,7 +14,7 @@ use crate::{
     limits::{self, MAX_NAME_BYTES, validate_count, validate_size},
     model::budget::{validate_amount, validate_budget_name},
     scope_id::ScopeId,
-    token::{ReadSet, ReadToken},
+    token::{BasisOptions, ReadSet, ReadToken},
 };
 
 pub const MAX_PAYLOAD_BYTES: usize = limits::MAX_VALUE_BYTES;
@@ -141,6 +141,10 @@ pub struct Action {
     #[doc(hidden)]
     #[serde(skip)]
     pub group: Option<Arc<GroupMembership>>,
+    /// Only for [`super::Request::SubmitAction`] and [`super::Request::SubmitGroup`]. A device's caller has its own.
+    #[doc(hidden)]
+    #[serde(skip)]
+    pub basis_options: BasisOptions,
 }
 
 impl Default for Action {
@@ -164,6 +168,7 @@ impl Default for Action {
             not_before: None,
             scope: None,
             group: None,
+            basis_options: BasisOptions::default(),
         }
     }
 }

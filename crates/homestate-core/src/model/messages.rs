@@ -9,6 +9,7 @@ use super::{
 use crate::{
     DeviceId, Position,
     id::HolderId,
+    item::OnUnread,
     model::budget::{BudgetChange, BudgetDefinition, Directive},
 };
 
@@ -47,6 +48,7 @@ pub enum Request {
     Report {
         request_id: String,
         report: Report,
+        on_unread: OnUnread,
     },
     Refund {
         request_id: String,

@@ -1,6 +1,7 @@
 //! Lets the writes of a held action supersede those of its caller's earlier actions, which had no versions yet.
 //!
-//! The device lists those actions in an item, which it uploads before the action. The decision deletes the item.
+//! The device lists those actions in an item, which it uploads before the action. For a submitter without a replica the gate
+//! does. The decision deletes the item.
 //! A long list may omit earlier actions, which the lists of its members then name. So a refusal retains a long list, until
 //! the device deletes it.
 
@@ -18,6 +19,8 @@ use crate::{
 };
 
 const PREDECESSORS_PREFIX: &str = SystemKey::Predecessors.get_prefix();
+/// Per key. After more refusals in a row, a write conflicts with the last committed one.
+pub const MAX_PREDECESSORS: usize = 16;
 /// Below the length at which a device truncates the predecessors of one key.
 const MIN_RETAINED_LENGTH: usize = 8;
 /// Per write. Each commit has superseded its own predecessors, so the search for omitted ones ends after this many.
@@ -51,7 +54,9 @@ impl Predecessors {
     /// Reports whether `id` is refused, and a later action may still need its predecessors.
     pub fn are_retained(view: &mut dyn ItemView, id: &ActionId) -> Result<bool> {
         Ok(Self::load(view, id)?.is_some_and(|predecessors| predecessors.0.len() >= MIN_RETAINED_LENGTH)
-            && get_record(view, id)?.is_some_and(|record| record.get_commit().is_none()))
+            && get_record(view, id)?.is_some_and(|record| record.get_commit().is_none())
+            // No device would delete a list that the gate has made.
+            && view.get_item(&id.build_key(PREDECESSORS_PREFIX))?.versions.iter().any(|live| live.device != DeviceId::CLOUD))
     }
 
     pub fn delete_retained(transaction: &mut dyn Transaction, id: &ActionId) -> Result<()> {
@@ -87,10 +92,10 @@ impl Predecessors {
             if record.as_ref().is_some_and(|record| !is_same_content(&record.content_hash, &content_hash)) {
                 continue;
             }
-            if let Some(commit) = record.as_ref().and_then(|record| record.get_commit()) {
+            if let Some(record) = record.as_ref().filter(|record| record.get_commit().is_some()) {
                 commit_count += 1;
                 for (version, index) in
-                    commit.get_write_versions().iter().filter_map(|own| candidates.remove_entry(own))
+                    record.list_written_versions(view, &id)?.iter().filter_map(|own| candidates.remove_entry(own))
                 {
                     writes[index].basis.supersedes.push(version);
                 }

@@ -21,9 +21,10 @@ use super::{
 use crate::{
     Cursor, DeviceId, Error, Position, Result, Version,
     id::HolderId,
-    item::{CausalContext, Item, PreparedWrite},
+    item::{CausalContext, Item, PreparedWrite, UNKNOWN_READ_POSITION},
     membership,
     system::{self, SystemKey},
+    token::{find_read_position, retain_received_versions},
     view::{ItemView, Transaction},
 };
 
@@ -148,6 +149,19 @@ impl ActionRecord {
     pub fn precedes_restore(&self, view: &mut dyn ItemView) -> Result<bool> {
         let start_time_ms = crate::restore::get_state(view)?.start_time_ms;
         Ok(self.decided_at_ms.is_some_and(|time_ms| time_ms < start_time_ms))
+    }
+
+    /// Returns the versions of the action's `writes` and of its applied `writes_on_success`.
+    pub fn list_written_versions(&self, view: &mut dyn ItemView, id: &ActionId) -> Result<Vec<Version>> {
+        let Some(commit) = self.get_commit() else { return Ok(Vec::new()) };
+        let all_writes = commit.writes.iter().chain(&self.details.earlier_writes.0);
+        let mut versions = Vec::from_iter(all_writes.flat_map(|(last, count)| last.list_through(*count)));
+        if commit.outcome == Some(Outcome::Succeeded) {
+            versions.extend(
+                super::WriteId::for_success(&id.request_id).find_versions(view, id.device)?.unwrap_or_default(),
+            );
+        }
+        Ok(versions)
     }
 
     pub fn is_held(&self) -> bool {
@@ -331,23 +345,31 @@ pub(crate) fn apply_writes(
     (1..).zip(writes).try_fold(None, |_, (count, write)| Ok(Some((transaction.write(write)?, count))))
 }
 
-/// As [`apply_writes`], for writes that were prepared at `cursor`. If a cloud restore has lost that cursor, their read
-/// positions say nothing about this log, so they count as below every purge horizon.
+/// Limits the read positions of `writes`, which were prepared at `cursor`, to what that log shares with the log of `view`.
+/// A cloud restore may have lost the rest.
+pub fn limit_read_positions<'a>(
+    view: &mut dyn ItemView,
+    cursor: Cursor,
+    writes: impl IntoIterator<Item = &'a mut PreparedWrite>,
+) -> Result<()> {
+    if !view.contains_cursor(cursor)? {
+        let limit = find_read_position(view, cursor)?.unwrap_or(UNKNOWN_READ_POSITION);
+        writes.into_iter().for_each(|write| write.basis.read_position = write.basis.read_position.min(limit));
+    }
+    Ok(())
+}
+
+/// As [`apply_writes`], for writes that were prepared at `cursor`.
 pub(crate) fn apply_submitted_writes(
     transaction: &mut dyn Transaction,
     cursor: Cursor,
     mut writes: Vec<PreparedWrite>,
 ) -> Result<Option<(Version, u32)>> {
-    if !writes.is_empty() && !transaction.contains_cursor(cursor)? {
-        writes.iter_mut().for_each(|write| write.basis.read_position = 0);
+    if !writes.is_empty() {
+        limit_read_positions(transaction, cursor, &mut writes)?;
     }
-    // The submitter may have lost a write that it read. If another replica uploads it later, it must be live everywhere.
-    for write in &mut writes {
-        for version in std::mem::take(&mut write.basis.supersedes) {
-            let is_seen = version.sequence <= transaction.get_highest_sequence(version.actor)?;
-            write.basis.supersedes.extend(is_seen.then_some(version));
-        }
-    }
+    // The submitter may have lost a write that it read.
+    writes.iter_mut().try_for_each(|write| retain_received_versions(transaction, &mut write.basis.supersedes))?;
     apply_writes(transaction, writes)
 }
 

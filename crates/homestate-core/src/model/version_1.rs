@@ -34,6 +34,7 @@ pub(crate) fn hash_action(action: &Action) -> Result<ContentHash> {
         // The stored request id has it.
         scope: _,
         group,
+        basis_options: _,
     } = action;
     let rounded_payload = payload.as_ref().map(JsonText::normalize).transpose()?;
     let mut rounded_hash = compute_hash(&(

@@ -7,6 +7,8 @@ mod selector_map;
 mod text;
 mod unseen_changes;
 
+use std::sync::Arc;
+
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -18,8 +20,9 @@ pub use self::{
     read_set::{ReadSet, has_seen},
 };
 use crate::{
-    Error, Position, Result, Version,
-    item::{CausalContext, Item, LiveVersion},
+    Cursor, Error, Knowledge, Position, Result, Version,
+    erasure::Erasures,
+    item::{CausalContext, Item, LiveVersion, OnUnread, UNKNOWN_READ_POSITION},
     scope_id::{FIRST_DEFAULT_KEY, KEY_MARKER},
     system::get_purge_horizon,
     view::ItemView,
@@ -116,19 +119,17 @@ impl ReadToken {
 
     /// Returns the position of this read in the log of `view`, and the position through which the reader has missed no
     /// write to `item` if the item's versions are still those that it read.
-    pub(crate) fn get_positions(
-        &self,
-        view: &mut (impl ItemView + ?Sized),
-        item: &Item,
-    ) -> Result<(Position, Position)> {
-        let (cursor, head) = (self.point.knowledge.cursor, view.get_knowledge()?.cursor.position);
-        // A cursor of a restored cloud's lost log says nothing about the positions of this one.
-        let read_position = if view.contains_cursor(cursor)? { cursor.position } else { 0 };
+    fn get_positions(&self, view: &mut (impl ItemView + ?Sized), item: &Item) -> Result<(Position, Position)> {
+        let read_position = find_read_position(view, self.point.knowledge.cursor)?.unwrap_or(UNKNOWN_READ_POSITION);
         // An absent item may have had a delete that the reader never saw and that was purged since.
         // So may an item with a device's own delete marker, whose version (sequence 0) never changes.
         let has_local_marker = item.versions.iter().any(|live| live.version.sequence == 0);
-        let is_unverifiable = (item.is_absent() || has_local_marker) && read_position < get_purge_horizon(view)?;
-        Ok((read_position, if is_unverifiable { read_position } else { head }))
+        // A listing names no versions, so it may have returned one that was erased since.
+        let is_listing = matches!(self.read.selector, Selector::Prefix(_));
+        let is_unverifiable = (item.is_absent() || has_local_marker)
+            && (read_position < get_purge_horizon(view)?
+                || (is_listing && Erasures::load_after(view, read_position)?.covers(&item.key, read_position)));
+        Ok((read_position, if is_unverifiable { read_position } else { view.get_knowledge()?.cursor.position }))
     }
 
     /// Returns the basis of a write to `item` that supersedes exactly what this read saw. The read
@@ -141,7 +142,10 @@ impl ReadToken {
             format!("the token is of {name:?} and does not cover key {key:?}")
         } else if !self.is_seen_by(view)? {
             format!("the token of {name:?} names writes that this replica has not received")
-        } else if let Some(basis) = self.find_basis(view, item)? {
+        } else if let Some(mut basis) = self.find_basis(view, item)? {
+            if view.get_leaf_device().is_some() {
+                retain_received_versions(view, &mut basis.supersedes)?;
+            }
             return Ok(basis);
         } else {
             format!("the read of {name:?} did not return key {key:?}; pass the token of a get or list")
@@ -152,10 +156,17 @@ impl ReadToken {
     /// Reports whether `view` has every version that this read saw.
     pub(crate) fn is_seen_by(&self, view: &mut (impl ItemView + ?Sized)) -> Result<bool> {
         if let Selector::Key { versions, .. } = &self.read.selector {
-            return read_set::has_versions(view, versions.iter().copied());
+            // A leaf drops the actors of old superseded versions.
+            return Ok(read_set::has_versions(view, versions.iter().copied())?
+                || (view.get_leaf_device().is_some() && view.contains_cursor(self.point.knowledge.cursor)?));
         }
-        let knowledge = self.point.resolve_knowledge(view)?;
-        Ok(has_seen(view, &knowledge)? && self.is_last_page_covered_by(view)?)
+        for point in [&self.point].into_iter().chain(self.last_page_point.as_deref()) {
+            let knowledge = translate_point(view, point)?;
+            if !has_seen(view, &knowledge)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// As [`Self::get_basis`] for a read that covers the key of `item`, without checking that `view` has what the read
@@ -165,10 +176,11 @@ impl ReadToken {
         if let Selector::Key { versions, .. } = &self.read.selector {
             return Ok(Some(item.get_read_basis(versions, read_position, cursor_position)));
         }
-        let knowledge = self.point.resolve_knowledge(view)?;
+        let knowledge = translate_point(view, &self.point)?;
+        let seen_position = if view.contains_cursor(knowledge.cursor)? { knowledge.cursor.position } else { 0 };
         let is_seen = |live: &&LiveVersion| {
             knowledge.unpositioned.contains(live.version)
-                || live.position.is_some_and(|position| position <= read_position)
+                || live.position.is_some_and(|position| position <= seen_position)
         };
         let versions: Vec<Version> = item.versions.iter().filter(is_seen).map(|live| live.version).collect();
         let is_returned = match self.read.coverage {
@@ -177,6 +189,48 @@ impl ReadToken {
             Coverage::NoItems => false,
         };
         Ok(is_returned.then(|| item.get_read_basis(&versions, read_position, cursor_position)))
+    }
+}
+
+/// Returns what the reader at `point` had seen, in the log of `view` if a restore has lost the reader's.
+fn translate_point(view: &mut (impl ItemView + ?Sized), point: &ReadPoint) -> Result<Knowledge> {
+    let knowledge = point.resolve_knowledge(view)?;
+    Ok(translate_lost_cursor(view, &knowledge)?.unwrap_or(knowledge))
+}
+
+/// Returns a position through which a reader at `cursor` had seen the log of `view`, if `view` can tell. The cursor may be of
+/// a newer replica, or of a log that a restore has lost.
+pub fn find_read_position(view: &mut (impl ItemView + ?Sized), cursor: Cursor) -> Result<Option<Position>> {
+    if view.contains_cursor(cursor)? {
+        return Ok(Some(cursor.position));
+    }
+    let head = view.get_knowledge()?.cursor;
+    if cursor.epoch == head.epoch && cursor.position > head.position {
+        return Ok(Some(head.position));
+    }
+    let translated = translate_lost_cursor(view, &Knowledge { cursor, ..Knowledge::default() })?;
+    Ok(translated.map(|knowledge| knowledge.cursor.position))
+}
+
+/// Drops the `versions` that `view` lacks. One that arrives later must be live on every replica.
+pub(crate) fn retain_received_versions(view: &mut (impl ItemView + ?Sized), versions: &mut Vec<Version>) -> Result<()> {
+    for version in std::mem::take(versions) {
+        versions.extend((version.sequence <= view.get_highest_sequence(version.actor)?).then_some(version));
+    }
+    Ok(())
+}
+
+/// What a request states about its writes that have no token of their own. It is no part of the request's content.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct BasisOptions {
+    pub on_unread: OnUnread,
+    /// Reads of the caller that the gate does not check, oldest first. A write supersedes what the last read of its key saw.
+    pub session_reads: Arc<[ReadToken]>,
+}
+
+impl From<OnUnread> for BasisOptions {
+    fn from(on_unread: OnUnread) -> Self {
+        Self { on_unread, ..Self::default() }
     }
 }
 

@@ -218,7 +218,13 @@ impl History {
         let Some(request_id) = self.select_purchase(number) else { return };
         let charged = Some(self.purchases[&request_id].amount * 5 % 7);
         let report = Report { charged, ..Outcome::Succeeded.into() };
-        if self.send_request(None, Request::Report { request_id: request_id.clone(), report }).is_some() {
+        if self
+            .send_request(
+                None,
+                Request::Report { request_id: request_id.clone(), report, on_unread: Default::default() },
+            )
+            .is_some()
+        {
             self.purchases.get_mut(&request_id).unwrap().charged = charged;
         }
     }

@@ -12,6 +12,7 @@ from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
 
 from ._device import Device, Path, Plan, Scope, Transaction
 from ._effects import Effect, LoopEffectHandler
+from ._ffi import homestate_ffi as ffi
 from ._types import Item, ItemList
 
 _Parameters = ParamSpec("_Parameters")
@@ -22,12 +23,33 @@ _Blocking = TypeVar("_Blocking")
 _MAX_THREAD_COUNT = 4096
 
 
-def _start_call(executor: ThreadPoolExecutor, call: Callable[[], _Result]) -> asyncio.Future[_Result]:
-    """Await the result with `asyncio.wait`, which does not pass a cancellation on to it."""
-    future = asyncio.get_running_loop().run_in_executor(executor, contextvars.copy_context().run, call)
+_DeferredResult = tuple[_Result, ffi.DeferredReads | None]
+
+
+def _call_with_deferred_reads(call: Callable[[], _Result]) -> _DeferredResult[_Result]:
+    ffi.begin_deferred_reads()
+    try:
+        result = call()
+    finally:
+        reads = ffi.end_deferred_reads()
+    return result, reads
+
+
+def _start_call(executor: ThreadPoolExecutor, call: Callable[[], _Result]) -> asyncio.Future[_DeferredResult[_Result]]:
+    """Await the future with `asyncio.wait`, which does not pass a cancellation on to it, and then call `_take_result`."""
+    deferring_call = functools.partial(_call_with_deferred_reads, call)
+    future = asyncio.get_running_loop().run_in_executor(executor, contextvars.copy_context().run, deferring_call)
     # Keeps asyncio from logging the exception of a call whose caller was cancelled.
     future.add_done_callback(lambda _: future.cancelled() or future.exception())
     return future
+
+
+def _take_result(future: asyncio.Future[_DeferredResult[_Result]]) -> _Result:
+    """Only now do the call's reads count, so a write never supersedes what a cancelled call has read."""
+    result, reads = future.result()
+    if reads is not None:
+        reads.record_reads()
+    return result
 
 
 class _IteratorAdapter(AsyncIterator[_Result]):
@@ -37,7 +59,7 @@ class _IteratorAdapter(AsyncIterator[_Result]):
         self._iterator = iterator
         self._executor = executor
         self._lock = asyncio.Lock()
-        self._step: asyncio.Future[list[_Result | None]] | None = None
+        self._step: asyncio.Future[_DeferredResult[list[_Result | None]]] | None = None
 
     async def __anext__(self) -> _Result:
         async with self._lock:
@@ -45,7 +67,7 @@ class _IteratorAdapter(AsyncIterator[_Result]):
                 step = self._step = self._step or _start_call(self._executor, lambda: _take_one(self._iterator))
                 await asyncio.wait([step])
                 self._step = None
-                if not (elements := step.result()):
+                if not (elements := _take_result(step)):
                     raise StopAsyncIteration
                 if elements[0] is not None:
                     return elements[0]
@@ -59,7 +81,7 @@ class _Adapter(Generic[_Blocking]):
     async def _run(self, call: Callable[[], _Result]) -> _Result:
         future = _start_call(self._executor, call)
         await asyncio.wait([future])
-        return future.result()
+        return _take_result(future)
 
     def _iterate(self, iterator: Iterator[_Result | None]) -> AsyncIterator[_Result]:
         return _IteratorAdapter(iterator, self._executor)
@@ -129,7 +151,7 @@ def _create_executor() -> ThreadPoolExecutor:
 
 
 class AsyncDevice(_Adapter[Device]):
-    """As `Device`, with coroutines. A cancelled call still runs to its end, so retry an action with its request id."""
+    """As `Device`, with coroutines. A cancelled call runs to its end but is no read. Retry an action with its id."""
 
     @classmethod
     async def open(

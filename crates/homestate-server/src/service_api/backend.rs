@@ -9,10 +9,10 @@ use homestate_core::{
     HouseholdId, Principal, Role, SignIn,
     contract::{self, ActionId, Cause, ContentHash},
     escrow,
-    item::PreparedWrite,
+    item::{OnUnread, PreparedWrite},
     membership, recovery, request,
     scope::Scopes,
-    token::ReadToken,
+    token::{BasisOptions, ReadToken},
     view::ItemView,
 };
 use homestate_storage::HouseholdReader;
@@ -122,27 +122,10 @@ impl HouseholdBackend {
         }
     }
 
-    /// Fails if a new action would supersede another writer's version that it has not read.
-    async fn check_overwrites(&self, action: &Action, session_reads: &[ReadToken]) -> Result<()> {
-        let find_refusal =
-            |view: &mut dyn ItemView| find_overwrite(view, action, session_reads, &self.principal, &|_| false);
-        if action.iter_writes().next().is_some()
-            && let Some(refusal) = self.read_view(find_refusal).await?
-        {
-            let lookup = contract::Request::GetStatus { request_id: action.request_id.clone() };
-            if !is_saved_action(self.submit_contract_request(lookup).await, &action.request_id, self.principal.device)?
-            {
-                return Err(refusal);
-            }
-        }
-        Ok(())
-    }
-
-    async fn submit_group(&self, request: SubmitGroup) -> Result<GroupStatus> {
+    async fn submit_group(&self, mut request: SubmitGroup) -> Result<GroupStatus> {
         let deadline = Instant::now() + convert_timeout(request.timeout_s.unwrap_or(DEFAULT_ACTION_TIMEOUT_S))?;
-        for action in request.group.actions.iter().filter(|_| !request.overwrite) {
-            self.check_overwrites(action, &request.session_reads).await?;
-        }
+        let options = build_basis_options(request.overwrite, request.session_reads);
+        request.group.actions.iter_mut().for_each(|action| action.basis_options = options.clone());
         let GroupStatus { group_id, actions, .. } = match self
             .send_to_gate(contract::Request::SubmitGroup(request.group))
             .await?
@@ -181,10 +164,8 @@ impl HouseholdBackend {
     async fn submit_action(&self, request: SubmitAction) -> Result<ActionStatus> {
         let timeout = convert_timeout(request.timeout_s.unwrap_or(DEFAULT_ACTION_TIMEOUT_S))?;
         let deadline = Instant::now() + self.decision_timeout.unwrap_or(timeout);
-        if !request.overwrite {
-            self.check_overwrites(&request.action, &request.session_reads).await?;
-        }
-        let action = request.action;
+        let action =
+            Action { basis_options: build_basis_options(request.overwrite, request.session_reads), ..request.action };
         let status = self.submit_contract_request(contract::Request::SubmitAction(action.clone())).await?;
         if !may_be_decided_soon(&status) {
             return Ok(status);
@@ -282,13 +263,7 @@ impl HouseholdBackend {
                 Response::CancelAction(self.submit_contract_request(contract::Request::Cancel { request_id }).await?)
             }
             Request::ReportOutcome(ReportOutcome { request_id, report, overwrite }) => {
-                if !(overwrite || report.writes.is_empty()) {
-                    self.read_view(|view| {
-                        check_report_overwrites(view, &request_id, &report, &self.principal, &|_| false)
-                    })
-                    .await?;
-                }
-                let request = contract::Request::Report { request_id, report };
+                let request = contract::Request::Report { request_id, report, on_unread: get_unread_rule(overwrite) };
                 Response::ReportOutcome(self.submit_contract_request(request).await?)
             }
             Request::RefundAction(RefundAction { request_id, refund_id, amount }) => {
@@ -371,14 +346,21 @@ fn execute_read(view: &mut dyn ItemView, request: Request, principal: &Principal
     })
 }
 
+fn get_unread_rule(overwrite: bool) -> OnUnread {
+    if overwrite { OnUnread::Overwrite } else { OnUnread::Refuse }
+}
+
+fn build_basis_options(overwrite: bool, session_reads: Vec<ReadToken>) -> BasisOptions {
+    BasisOptions { on_unread: get_unread_rule(overwrite), session_reads: session_reads.into() }
+}
+
 /// A write that commits between this and the request is not in the basis, so it stays as a conflict.
 fn prepare_write(view: &mut dyn ItemView, write: DecodedWrite, principal: &Principal) -> Result<PreparedWrite> {
-    write.check_overwrite(view, principal, &|_| false)?;
-    let DecodedWrite { key, value, replaces, .. } = write;
+    let DecodedWrite { key, value, replaces, overwrite } = write;
     let item = view.get_versions(&key)?;
     let basis = match replaces {
         Some(token) => token.get_basis(view, &item)?,
-        None => view.get_implicit_basis(&item, principal.device)?,
+        None => contract::prepare_basis(view, principal, &item, value.is_none(), &get_unread_rule(overwrite).into())?,
     };
     Ok(PreparedWrite { key, value, basis })
 }

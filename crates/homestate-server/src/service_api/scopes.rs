@@ -104,7 +104,12 @@ impl HouseholdBackend {
         Ok(request)
     }
 
-    pub(super) async fn decode_response(&self, result: Result<Response>) -> Result<Response> {
+    pub(super) async fn decode_response(&self, mut result: Result<Response>) -> Result<Response> {
+        if let Err(error) = &mut result
+            && error.unread_key.is_some()
+        {
+            self.read_view(|view| error.add_unread_item(view)).await?;
+        }
         let mut response = match result {
             Err(error) if error.has_stored_form() => {
                 return Err(error.decode(&self.load_scopes().await.unwrap_or_default()));

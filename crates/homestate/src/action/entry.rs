@@ -20,10 +20,7 @@ use tokio::sync::watch;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::phase::{EffectPhase, Event, Phase};
-use crate::{
-    BootTime, Clock, Result, StoreTransaction,
-    store::{caller::authorship::get_caller_name_hash, integrity::completion::add_lost_record},
-};
+use crate::{BootTime, Clock, Result, StoreTransaction, store::integrity::completion::add_lost_record};
 
 pub(super) const CONTENT_PREFIX: &str = "action/content/";
 const HELD_PREFIX: &str = "action/held/";
@@ -95,9 +92,11 @@ pub(super) enum Submitter {
 
 impl Submitter {
     pub fn from_transaction(transaction: &StoreTransaction<'_>) -> Option<Self> {
-        match transaction.has_caller() {
-            true => get_caller_name_hash(transaction).map(|name_hash| Self::Named { name_hash }),
-            false => Some(Self::Handle),
+        let caller = transaction.get_caller();
+        if caller.is_handle() {
+            Some(Self::Handle)
+        } else {
+            caller.get_name_hash().map(|name_hash| Self::Named { name_hash })
         }
     }
 }

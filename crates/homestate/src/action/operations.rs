@@ -115,7 +115,8 @@ impl Store {
     ) -> Result<(PreparedReport, Predecessors)> {
         self.actions.lock().run_query(self, |step, entries| {
             caller.into_iter().for_each(|caller| step.transaction.set_caller(caller));
-            let mut prepared = report.prepare(step.transaction, step.principal.device)?;
+            let options = step.transaction.get_basis_options();
+            let mut prepared = report.prepare(step.transaction, step.principal.device, &options)?;
             let (predecessors, _) = find_predecessors(step, entries, prepared.get_writes_mut())?;
             Ok((prepared, predecessors))
         })
@@ -158,14 +159,19 @@ impl Store {
                     )?;
                     prepared
                 }
-                None => report.prepare(step.transaction, step.principal.device)?,
+                None => {
+                    let options = step.transaction.get_basis_options();
+                    report.prepare(step.transaction, step.principal.device, &options)?
+                }
             };
             let status = match decided {
                 Some((id, record)) => {
                     let record = prepared.apply(step.transaction, step.principal, &id, record)?;
                     if id.device == step.principal.device {
                         let submission = find_entry(entries, &id.request_id).map(|index| &*entries[index].submission);
-                        contract::apply_success_writes(step.transaction, &id, &record, submission)?;
+                        step.transaction.write_without_caller(|transaction| {
+                            contract::apply_success_writes(transaction, &id, &record, submission)
+                        })?;
                     }
                     record.get_status(&id)
                 }

@@ -6,7 +6,8 @@ use homestate_core::{
     Cursor,
     contract::{
         self, Action, ActionId, ActionRecord, ActionState, ActionStatus, Cause, Commit, Decision, Executor,
-        Fingerprint, GuardedSpends, LocalDecision, OnUnavailable, Predecessors, Reason, Submission, WATCH_DURATION_MS,
+        Fingerprint, GuardedSpends, LocalDecision, MAX_PREDECESSORS, OnUnavailable, Predecessors, Reason, Submission,
+        UnreadWrite, WATCH_DURATION_MS,
     },
     escrow,
     item::PreparedWrite,
@@ -33,8 +34,6 @@ use crate::{
 
 const MAX_UNFINISHED_ACTIONS: usize = 10_000;
 const MAX_UNFINISHED_BYTES: usize = 64 << 20;
-/// Per key. After more refusals in a row, a write conflicts with the last committed one.
-const MAX_PREDECESSORS: usize = 16;
 /// A saved action with [`OnUnavailable::Refuse`] is refused unless its request leaves within this time.
 pub(super) const SEND_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -50,7 +49,8 @@ enum Evaluation {
     LostCommit(Box<Submission>),
     /// Only the guard shows that the device has refused the action.
     LostRefusal(Box<Submission>, Cause),
-    New(Box<Submission>, LocalDecision),
+    /// With the write that its caller's options refuse.
+    New(Box<Submission>, LocalDecision, Option<UnreadWrite>),
 }
 
 #[derive(Clone)]
@@ -61,6 +61,7 @@ pub(super) struct PreparedWrites {
     cursor: Cursor,
     /// The download may deliver their writes and end their entries.
     predecessors: Predecessors,
+    unread: Option<UnreadWrite>,
 }
 
 impl Store {
@@ -88,7 +89,7 @@ impl Store {
                     let status = ActionStatus::for_submission(&submission, step.principal.device, ActionState::Refused);
                     return Ok(status.with_cause(cause));
                 }
-                Evaluation::New(submission, decision) => (submission, decision),
+                Evaluation::New(submission, decision, _) => (submission, decision),
             };
             let device = step.principal.device;
             let build_status = |state| ActionStatus::for_submission(&submission, device, state);
@@ -126,11 +127,12 @@ impl Store {
     pub(super) fn prepare_action_writes(&self, caller: Option<Arc<Caller>>, action: &Action) -> Result<PreparedWrites> {
         self.actions.lock().run_query(self, |step, entries| {
             caller.into_iter().for_each(|caller| step.transaction.set_caller(caller));
-            let Submission { writes, cursor, extension, .. } =
-                action.prepare(step.transaction, step.principal.device)?;
+            let options = step.transaction.get_basis_options();
+            let (Submission { writes, cursor, extension, .. }, unread) =
+                action.prepare_with(step.transaction, step.principal.device, &options)?;
             step.transaction.record_action_bases(action)?;
             let (predecessors, _) = find_predecessors(step, entries, &writes)?;
-            Ok(PreparedWrites { writes, writes_on_success: extension.writes_on_success, cursor, predecessors })
+            Ok(PreparedWrites { writes, writes_on_success: extension.writes_on_success, cursor, predecessors, unread })
         })
     }
 
@@ -196,7 +198,11 @@ impl Store {
                 )?;
                 return Ok(publish_record(step, action, &record));
             }
-            Evaluation::New(submission, decision) => (*submission, decision),
+            Evaluation::New(submission, decision, unread) => {
+                let unread = prepared.as_ref().map_or(unread, |prepared| prepared.unread.clone());
+                unread.map_or(Ok(()), |unread| unread.refuse(step.transaction, step.principal))?;
+                (*submission, decision)
+            }
         };
         if !matches!(decision, LocalDecision::Refuse(_)) && step.lacks_executor(action)? {
             return Err(Error::from_invalid_input(format!(
@@ -205,11 +211,9 @@ impl Store {
                 action.request_id, action.kind
             )));
         }
-        if let Some(PreparedWrites { mut writes, mut writes_on_success, cursor, predecessors }) = prepared {
+        if let Some(PreparedWrites { mut writes, mut writes_on_success, cursor, predecessors, .. }) = prepared {
             predecessors.supersede_versions(step.transaction, step.principal.device, &mut writes)?;
-            if !step.transaction.contains_cursor(cursor)? {
-                writes.iter_mut().chain(&mut writes_on_success).for_each(|write| write.basis.read_position = 0);
-            }
+            contract::limit_read_positions(step.transaction, cursor, writes.iter_mut().chain(&mut writes_on_success))?;
             (submission.writes, submission.extension.writes_on_success) = (writes, writes_on_success);
         }
         supersede_action_deletes(step.transaction, action, &mut submission.writes)?;
@@ -335,7 +339,7 @@ fn check_refusal(step: &mut Step<'_, '_>, action: &Action, cause: &Cause) -> Res
 /// Reports whether `action` would be refused now, because the link or the handler has no capacity for it.
 fn lacks_capacity(step: &mut Step<'_, '_>, entries: &[Entry], action: &Action) -> Result<bool> {
     Ok(match evaluate_action(step, entries, action)? {
-        Evaluation::New(submission, LocalDecision::Hold { .. }) => {
+        Evaluation::New(submission, LocalDecision::Hold { .. }, _) => {
             step.can_execute(&submission) && find_send_delay(step, entries, &submission)?.is_some()
         }
         _ => false,
@@ -349,7 +353,8 @@ fn publish_record(step: &mut Step<'_, '_>, action: &Action, record: &ActionRecor
 }
 
 fn evaluate_action(step: &mut Step<'_, '_>, entries: &[Entry], action: &Action) -> Result<Evaluation> {
-    let submission = action.prepare(step.transaction, step.principal.device)?;
+    let options = step.transaction.get_basis_options();
+    let (submission, unread) = action.prepare_with(step.transaction, step.principal.device, &options)?;
     let id = ActionId::new(&action.request_id, step.principal.device);
     homestate_core::scope::Scopes::check_unique_id(step.transaction, &id, |form| find_entry(entries, form).is_some())?;
     let record = contract::get_record_or_hold(step.transaction, &id)?;
@@ -415,7 +420,7 @@ fn evaluate_action(step: &mut Step<'_, '_>, entries: &[Entry], action: &Action) 
     if lost_commit.is_some() && matches!(decision, LocalDecision::Refuse(_)) {
         return Ok(Evaluation::LostCommit(submission.into()));
     }
-    Ok(Evaluation::New(submission.into(), decision))
+    Ok(Evaluation::New(submission.into(), decision, unread.filter(|_| lost_commit.is_none())))
 }
 
 /// Turns a hold into a refusal if the action cannot be sent now and asked not to be held.

@@ -191,10 +191,10 @@ impl Store {
                 scope.fetch_page(page.after_key.as_deref(), limit, max_value_bytes, |after_key, limit| {
                     transaction.find_stored_items(prefix, after_key, limit, max_value_bytes, only_conflicts)
                 })?;
-            let coverage = match (only_conflicts, &page.after_key) {
-                (true, _) => Coverage::Conflicts,
-                (false, None) => Coverage::AllItems,
-                (false, Some(_)) => Coverage::NoItems,
+            let coverage = match (&page.after_key, only_conflicts) {
+                (None, false) => Coverage::AllItems,
+                (None, true) if is_exhausted && transaction.holds_prefix(prefix)? => Coverage::Conflicts,
+                _ => Coverage::NoItems,
             };
             Ok((items, transaction.get_prefix_token(prefix)?.with_coverage(coverage), is_exhausted))
         })

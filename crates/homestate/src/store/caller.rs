@@ -3,37 +3,59 @@
 //! Otherwise a write that sync delivers between a `get` and a `put` would be overwritten unseen.
 
 pub(crate) mod authorship;
+mod basis;
+mod command_reads;
+mod read_table;
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, path::Path, sync::Arc};
 
 use homestate_core::{
-    Cursor, Knowledge, Version,
+    Cursor, Version,
     contract::{self, Action, ActionId},
-    item::{CausalContext, Item, PreparedWrite},
+    item::{CausalContext, OnUnread, PreparedWrite},
     knowledge::VersionVector,
     system::is_system_key,
-    token::{Coverage, Read, ReadPoint, ReadToken, Selector, is_under_prefix},
-    view::ItemView,
+    token::{BasisOptions, Coverage, ReadToken, Selector},
 };
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
-use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
-use self::authorship::{Origin, list_origins, record_handle_deletes, record_origin};
-use super::{StoreTransaction, Write};
+pub use self::read_table::DeferredReads;
+use self::{
+    authorship::{Origin, list_origins, record_handle_deletes, record_origin},
+    command_reads::CommandReads,
+    read_table::{ReadEntry, ReadTable},
+};
+use super::{Store, StoreTransaction};
 use crate::Result;
 
-/// Each write without a token is compared with every remembered listing.
-const MAX_LISTING_COUNT: usize = 256;
+/// No caller's name or session has it.
+const COMMANDS_NAME_HASH: u64 = 1;
 
 /// The reads and writes of one client of a store. The store's own methods use one that belongs to its handle.
 pub struct Caller {
+    identity: Identity,
+    options: BasisOptions,
     capacity: usize,
-    name_hash: Option<u64>,
-    is_anonymous: bool,
-    table: Mutex<Table>,
-    writes: Mutex<OwnWrites>,
+    reads: Arc<Mutex<ReadTable>>,
+    writes: Arc<Mutex<OwnWrites>>,
+}
+
+/// [`basis`] has the rule of each.
+#[derive(Clone)]
+enum Identity {
+    Handle,
+    /// The handle, in an operation of the HTTP API that a binding executes.
+    Binding,
+    Unnamed,
+    Named {
+        name_hash: u64,
+    },
+    Session {
+        name_hash: u64,
+    },
+    Commands(Arc<Mutex<CommandReads>>),
+    Anonymous,
 }
 
 /// Each queue is oldest first. A forgotten write causes a conflict, but no overwrite.
@@ -70,75 +92,141 @@ impl VersionRange {
     }
 }
 
-/// A read's number orders it among the caller's reads.
-#[derive(Default)]
-struct Table {
-    read_count: u64,
-    /// By the hash of the key. A collision could cause a conflict, but no overwrite.
-    keys: FxHashMap<u64, KeyRead>,
-    /// Oldest first.
-    listings: Vec<Listing>,
-    evicted: EvictedReads,
-}
-
-struct KeyRead {
-    number: u64,
-    cursor: Cursor,
-    versions: SmallVec<[Version; 1]>,
-}
-
-struct Listing {
-    number: u64,
-    token: ReadToken,
-    /// The page has the keys after the first of these, through the second.
-    bounds: [Option<String>; 2],
-}
-
-impl Listing {
-    fn covers_key(&self, key: &str) -> bool {
-        let [after_key, last_key] = self.bounds.each_ref().map(Option::as_deref);
-        is_under_prefix(key.as_bytes(), self.token.read.get_name())
-            && after_key < Some(key)
-            && last_key.is_none_or(|last| key <= last)
-    }
-}
-
 impl Caller {
+    fn from_identity(identity: Identity, on_unread: OnUnread, capacity: usize) -> Self {
+        let reads = Arc::new(ReadTable::new(capacity).into());
+        Self { identity, options: on_unread.into(), capacity, reads, writes: Arc::default() }
+    }
+
     /// Remembers the reads of at least the last `capacity / 2` keys, and of at most `capacity`. It also remembers the
     /// last `capacity` transactions, and as many writes of actions.
     pub fn new(capacity: usize) -> Self {
-        Self { capacity, name_hash: None, is_anonymous: false, table: Mutex::default(), writes: Mutex::default() }
+        Self::from_identity(Identity::Unnamed, OnUnread::Keep, capacity)
     }
 
     /// As [`Self::new`], for a client that may have read through an earlier `Caller` with this `name`, as before a
     /// restart. Until it reads a key, it supersedes only the versions that were written under `name`.
     pub fn with_name(name: &[u8], capacity: usize) -> Self {
-        let caller = Self { name_hash: Some(xxh3_64(name)), ..Self::new(capacity) };
-        caller.table.lock().evicted.add_read(0, Cursor::default());
-        caller
+        Self::from_identity(Identity::Named { name_hash: xxh3_64(name) }, OnUnread::Keep, capacity)
     }
 
-    /// Stands for all clients that have no identity, and remembers nothing. A write supersedes the item's only version
-    /// or, in a conflict, this device's versions. That of an action supersedes no write of an earlier held action.
+    /// Stands for a client that has no identity, and so no versions of its own. Its write of a key that has a value fails,
+    /// unless it has a token or follows [`Self::with_overwrite`].
     pub fn for_anonymous_clients() -> Self {
-        Self { is_anonymous: true, ..Self::new(0) }
+        Self::from_identity(Identity::Anonymous, OnUnread::Refuse, 0)
+    }
+
+    /// As [`Self::for_anonymous_clients`], but it supersedes the writes that were made under this `name`.
+    pub fn for_session(name: &[u8]) -> Self {
+        Self::from_identity(Identity::Session { name_hash: !xxh3_64(name) }, OnUnread::Refuse, 0)
+    }
+
+    /// Stands for the `homestate` commands of the store in `directory`, in one request. They overwrite, but keep a version
+    /// that has arrived since a command showed its key.
+    #[doc(hidden)]
+    pub fn for_commands(directory: &Path) -> Self {
+        Self::from_identity(Identity::Commands(Arc::new(CommandReads::new(directory).into())), OnUnread::Keep, 0)
+    }
+
+    /// Stands for the handle of `store` where it executes an operation of the HTTP API. Another device's version then needs a
+    /// token or [`Self::with_overwrite`].
+    #[doc(hidden)]
+    pub fn for_binding(store: &Store) -> Self {
+        Self { identity: Identity::Binding, ..store.caller.with_options(OnUnread::Refuse.into()) }
     }
 
     /// As [`Self::new`], for a store's handle, which inherits the `unsent` writes of earlier handles.
     pub(super) fn for_handle(capacity: usize, unsent: &VersionVector) -> Self {
-        let caller = Self::new(capacity);
+        let caller = Self::from_identity(Identity::Handle, OnUnread::Keep, capacity);
         for last in unsent.iter() {
             caller.record_range(VersionRange { first: Version { sequence: 1, ..last }, last_sequence: last.sequence });
         }
         caller
     }
 
-    /// Records a read of a key, or of every item under a prefix.
+    /// Returns this caller for writes that also supersede an item's only version, whoever wrote it.
+    pub fn with_overwrite(&self) -> Self {
+        self.with_options(BasisOptions { on_unread: OnUnread::Overwrite, ..self.options.clone() })
+    }
+
+    /// Returns this caller for writes that follow the reads `tokens`, oldest first. It does not remember them.
+    #[doc(hidden)]
+    pub fn with_session_reads(&self, tokens: &[ReadToken]) -> Self {
+        self.with_options(BasisOptions { session_reads: tokens.into(), ..self.options.clone() })
+    }
+
+    fn with_options(&self, options: BasisOptions) -> Self {
+        let (reads, writes) = (self.reads.clone(), self.writes.clone());
+        Self { identity: self.identity.clone(), options, capacity: self.capacity, reads, writes }
+    }
+
+    /// Reports whether it is from [`Self::for_anonymous_clients`].
+    pub fn is_anonymous(&self) -> bool {
+        matches!(self.identity, Identity::Anonymous)
+    }
+
+    /// Reports whether [`Self::record_read`] has any effect.
+    pub fn remembers_reads(&self) -> bool {
+        self.capacity > 0 || matches!(self.identity, Identity::Commands(_))
+    }
+
+    pub(crate) fn is_handle(&self) -> bool {
+        matches!(self.identity, Identity::Handle | Identity::Binding)
+    }
+
+    /// Returns the name under which the store records this caller's writes.
+    pub(crate) fn get_name_hash(&self) -> Option<u64> {
+        match self.identity {
+            Identity::Named { name_hash } | Identity::Session { name_hash } => Some(name_hash),
+            Identity::Commands(_) => Some(COMMANDS_NAME_HASH),
+            Identity::Handle | Identity::Binding | Identity::Unnamed | Identity::Anonymous => None,
+        }
+    }
+
+    /// Records a read of a key, or of every item under a prefix. Call it once the client has the result.
     pub fn record_read(&self, token: &ReadToken) {
-        match &token.read.selector {
-            Selector::Key { key, versions, .. } => self.record_versions(key, token.point.knowledge.cursor, versions),
-            Selector::Prefix(_) if token.read.coverage == Coverage::AllItems => self.record_page(token, [None, None]),
-            Selector::Prefix(_) => {}
+        self.record_reads(std::slice::from_ref(token));
+    }
+
+    /// As [`Self::record_read`], for each of `tokens`.
+    pub fn record_reads(&self, tokens: &[ReadToken]) {
+        let tokens = tokens.iter().filter(|token| {
+            matches!(token.read.selector, Selector::Key { .. }) || token.read.coverage == Coverage::AllItems
+        });
+        if let Identity::Commands(reads) = &self.identity {
+            return reads.lock().record_reads(&Vec::from_iter(tokens));
+        }
+        for token in tokens.filter(|_| self.capacity > 0) {
+            match &token.read.selector {
+                Selector::Key { key, versions, .. } => {
+                    ReadEntry::for_key(key, token.point.knowledge.cursor, versions).record(&self.reads)
+                }
+                Selector::Prefix(_) => self.record_page(token, [None, None]),
+            }
+        }
+    }
+
+    /// Records a page of the HTTP API's `list`, which has the cursors `page` and `next_page`, and the reads `item_tokens`.
+    /// `list_token` counts only on the last page, and only if the caller has had all others.
+    #[doc(hidden)]
+    pub fn record_list_page(
+        &self,
+        [page, next_page]: [Option<&str>; 2],
+        list_token: &ReadToken,
+        item_tokens: &[ReadToken],
+    ) {
+        match &self.identity {
+            // A command reads the pages in order. A row for each item would make the file as large as the store's index.
+            Identity::Commands(reads) if page.is_none() || next_page.is_none() => {
+                reads.lock().record_reads(&[list_token])
+            }
+            Identity::Commands(_) => {}
+            _ => {
+                if self.reads.lock().continue_listing(page, next_page) {
+                    self.record_read(list_token);
+                }
+                self.record_reads(item_tokens);
+            }
         }
     }
 
@@ -150,88 +238,13 @@ impl Caller {
         truncate_front(ranges, self.capacity);
     }
 
-    pub(super) fn record_page(&self, token: &ReadToken, bounds: [Option<String>; 2]) {
-        self.record_with(|table, number| {
-            let is_covered = |[after_key, last_key]: &[Option<String>; 2]| {
-                *after_key == bounds[0] && (bounds[1].is_none() || (last_key.is_some() && *last_key <= bounds[1]))
-            };
-            table.listings.retain(|old| !is_covered(&old.bounds) || old.token.read.get_name() != token.read.get_name());
-            if table.listings.len() >= MAX_LISTING_COUNT {
-                let oldest = table.listings.remove(0);
-                table.evicted.add_read(oldest.number, oldest.token.point.knowledge.cursor);
-            }
-            table.listings.push(Listing { number, token: token.clone().with_coverage(Coverage::AllItems), bounds });
-        });
+    pub(crate) fn record_page(&self, token: &ReadToken, bounds: [Option<String>; 2]) {
+        ReadEntry::Page { token: token.clone().into(), bounds }.record(&self.reads);
     }
 
-    fn record_versions(&self, key: &str, cursor: Cursor, versions: &[Version]) {
-        self.record_with(|table, number| {
-            table.keys.insert(xxh3_64(key.as_bytes()), KeyRead { number, cursor, versions: versions.into() });
-        });
+    fn is_same_client(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.writes, &other.writes)
     }
-
-    fn record_with(&self, record: impl FnOnce(&mut Table, u64)) {
-        if self.capacity == 0 {
-            return;
-        }
-        let mut table = self.table.lock();
-        if table.keys.len() >= self.capacity {
-            table.forget_older_half();
-        }
-        table.read_count += 1;
-        let number = table.read_count;
-        record(&mut table, number);
-    }
-}
-
-impl Table {
-    /// The listings of that age go too.
-    fn forget_older_half(&mut self) {
-        let mut numbers: Vec<u64> = self.keys.values().map(|read| read.number).collect();
-        let median = *numbers.select_nth_unstable((self.keys.len() - 1) / 2).1;
-        let keys = self.keys.extract_if(|_, read| read.number <= median).map(|(_, read)| (read.number, read.cursor));
-        let listings = self.listings.extract_if(.., |listing| listing.number <= median);
-        let reads = keys.chain(listings.map(|listing| (listing.number, listing.token.point.knowledge.cursor)));
-        reads.for_each(|(number, cursor)| self.evicted.add_read(number, cursor));
-    }
-
-    fn has_read(&self, key: &str) -> bool {
-        self.keys.contains_key(&xxh3_64(key.as_bytes())) || self.listings.iter().any(|listing| listing.covers_key(key))
-    }
-
-    /// Returns the last read of `key` and the last listing that covers it. The caller sets the tokens' origin.
-    fn find_reads(&self, key: &str) -> [Option<ReadToken>; 2] {
-        let key_read = self.keys.get(&xxh3_64(key.as_bytes())).map(|read| {
-            let selector = Selector::Key { key: key.to_owned(), versions: read.versions[..].into(), is_absent: false };
-            build_token(selector, read.cursor)
-        });
-        [key_read, self.listings.iter().rfind(|listing| listing.covers_key(key)).map(|listing| listing.token.clone())]
-    }
-}
-
-/// A lower bound of what the evicted reads saw.
-#[derive(Default)]
-struct EvictedReads {
-    /// The number and the cursor of the earliest one.
-    first: Option<(u64, Cursor)>,
-    min_position: u64,
-}
-
-impl EvictedReads {
-    fn add_read(&mut self, number: u64, cursor: Cursor) {
-        self.min_position = self.first.map_or(cursor.position, |_| self.min_position.min(cursor.position));
-        self.first = self.first.filter(|(first_number, _)| *first_number < number).or(Some((number, cursor)));
-    }
-
-    /// A later read has a lower position if the cloud was restored. The two cursors are then not comparable.
-    fn get_cursor(&self) -> Option<Cursor> {
-        self.first.map(|(_, cursor)| if cursor.position == self.min_position { cursor } else { Cursor::default() })
-    }
-}
-
-fn build_token(selector: Selector, cursor: Cursor) -> ReadToken {
-    let point = ReadPoint::from(Knowledge { cursor, ..Knowledge::default() });
-    ReadToken::new(Read { selector, is_flagged: false, coverage: Coverage::AllItems }, point)
 }
 
 impl StoreTransaction<'_> {
@@ -240,19 +253,28 @@ impl StoreTransaction<'_> {
         self.caller = Some(caller);
     }
 
-    /// Attributes the writes of `action`, whenever it commits, to this transaction's caller.
+    /// Runs `write` for no caller. It applies the writes of an action, which belong to the action's submitter.
+    pub(crate) fn write_without_caller<T>(&mut self, write: impl FnOnce(&mut Self) -> T) -> T {
+        let caller = self.caller.replace(Caller::for_anonymous_clients().into());
+        let result = write(self);
+        self.caller = caller;
+        result
+    }
+
+    pub(crate) fn get_basis_options(&self) -> BasisOptions {
+        self.get_caller().options.clone()
+    }
+
+    /// Attributes the writes of `action`, whenever it commits or succeeds, to this transaction's caller.
     pub(crate) fn record_action_writes(&mut self, action: &Action) -> Result<()> {
         record_handle_deletes(self, action)?;
-        if self.get_caller().capacity == 0 {
-            return Ok(());
-        }
         self.record_action_bases(action)?;
-        for write in &action.writes {
+        for write in action.iter_writes() {
             record_origin(self, &write.key, Origin::Action { request_id: action.request_id.clone() })?;
         }
         let caller = self.get_caller();
         let (request_id, mut writes) = (Arc::<str>::from(action.request_id.as_str()), caller.writes.lock());
-        let keys = action.writes.iter().map(|write| xxh3_64(write.key.as_bytes()));
+        let keys = action.iter_writes().map(|write| xxh3_64(write.key.as_bytes()));
         writes.action_writes.extend(keys.map(|key_hash| (key_hash, request_id.clone())));
         truncate_front(&mut writes.action_writes, caller.capacity);
         Ok(())
@@ -260,8 +282,10 @@ impl StoreTransaction<'_> {
 
     /// Calls [`Self::record_basis`] for each write of `action`.
     pub(crate) fn record_action_bases(&mut self, action: &Action) -> Result<()> {
-        for write in &action.writes {
-            let basis = self.prepare_write(&Write::delete(&write.key))?.basis;
+        let has_table = self.get_caller().capacity > 0;
+        for write in action.iter_writes().filter(|_| has_table) {
+            let item = self.get_item_versions(&write.key)?;
+            let basis = self.compute_caller_basis(&item)?.basis;
             self.record_basis(&write.key, &basis);
         }
         Ok(())
@@ -272,18 +296,26 @@ impl StoreTransaction<'_> {
         if is_system_key(&write.key) {
             return Ok(());
         }
+        // A command overwrites a key that none has read, and a later read sees this write.
+        if let Identity::Commands(reads) = &self.get_caller().identity
+            && reads.lock().find_reads(&write.key).is_empty()
+        {
+            return Ok(());
+        }
         self.record_basis(&write.key, &write.basis);
         let origin = if write.value.is_some() { Origin::Put(version) } else { Origin::Delete(version) };
         record_origin(self, &write.key, origin)
     }
 
     /// Counts a write as a read of what it supersedes, so that the caller's next write keeps any later version. That
-    /// also holds if this write is rolled back or refused.
+    /// also holds if this write is rolled back or refused, so an explicit overwrite counts as a read of no version.
     fn record_basis(&self, key: &str, basis: &CausalContext) {
         let (caller, head) = (self.get_caller(), self.state.head);
-        if !caller.table.lock().has_read(key) {
+        let mut table = caller.reads.lock();
+        if !table.has_read(key) {
             let cursor = if basis.read_position == head.position { head } else { Cursor::default() };
-            caller.record_versions(key, cursor, &basis.supersedes);
+            let versions = if caller.options.on_unread == OnUnread::Overwrite { &[][..] } else { &basis.supersedes };
+            table.insert(ReadEntry::for_key(key, cursor, versions));
         }
     }
 
@@ -291,7 +323,7 @@ impl StoreTransaction<'_> {
     pub(super) fn record_local_write(&mut self, version: Version) {
         let (caller, range) = (self.caller.as_ref().unwrap_or(&self.store.caller), VersionRange::from_version(version));
         let last = self.caller_writes.last_mut();
-        if !last.is_some_and(|(writer, last)| Arc::ptr_eq(writer, caller) && last.try_extend(range)) {
+        if !last.is_some_and(|(writer, last)| writer.is_same_client(caller) && last.try_extend(range)) {
             self.caller_writes.push((caller.clone(), range));
         }
     }
@@ -301,10 +333,10 @@ impl StoreTransaction<'_> {
         self.caller_writes.drain(..).for_each(|(caller, range)| caller.record_range(range));
     }
 
-    /// Reports whether this transaction's caller caused `version` of `key`, which is a write of this device.
+    /// Reports whether this transaction's caller caused `version` of `key`.
     fn is_own_write(&mut self, key: &str, version: Version) -> Result<bool> {
         let caller = self.caller.as_ref().unwrap_or(&self.store.caller).clone();
-        if self.caller_writes.iter().any(|(writer, range)| Arc::ptr_eq(writer, &caller) && range.contains(version))
+        if self.caller_writes.iter().any(|(writer, range)| writer.is_same_client(&caller) && range.contains(version))
             || caller.writes.lock().ranges.iter().rev().any(|range| range.contains(version))
         {
             return Ok(true);
@@ -323,63 +355,17 @@ impl StoreTransaction<'_> {
         }
         for request_id in request_ids {
             let id = ActionId::new(&request_id, self.store.get_principal().device);
-            let record = contract::get_record(self, &id)?;
-            let commit = record.as_ref().and_then(|record| record.get_commit());
-            if commit.is_some_and(|commit| commit.get_write_versions().contains(&version)) {
+            if let Some(record) = contract::get_record(self, &id)?
+                && record.list_written_versions(self, &id)?.contains(&version)
+            {
                 return Ok(true);
             }
         }
         Ok(false)
     }
 
-    /// Reports whether [`Self::set_caller`] was called.
-    pub(crate) fn has_caller(&self) -> bool {
-        self.caller.is_some()
-    }
-
-    pub(super) fn get_caller(&self) -> &Caller {
+    pub(crate) fn get_caller(&self) -> &Caller {
         self.caller.as_deref().unwrap_or(&self.store.caller)
-    }
-
-    /// Returns the basis of a write to `item` that names no read, unless the caller has neither read nor written it.
-    pub(super) fn find_remembered_basis(&mut self, item: &Item) -> Result<Option<CausalContext>> {
-        let table = self.get_caller().table.lock();
-        let (mut tokens, evicted_cursor) = (table.find_reads(&item.key), table.evicted.get_cursor());
-        drop(table);
-        if tokens.iter().all(Option::is_none) {
-            let is_anonymous = self.caller.as_ref().is_none_or(|caller| caller.is_anonymous);
-            let cursor = match evicted_cursor {
-                None if is_anonymous || !item.is_conflict() => return Ok(None),
-                Some(cursor) if !item.is_conflict() => cursor,
-                // The caller may never have read the key, so in a conflict it supersedes only its own versions.
-                _ => Cursor::default(),
-            };
-            tokens[0] = Some(build_token(Selector::Prefix(item.key.clone()), cursor));
-        }
-        let mut basis = CausalContext::default();
-        for mut token in tokens.into_iter().flatten() {
-            token.point.origin = Some(self.get_household().into());
-            let seen = match token.get_basis(self, item) {
-                // A restored cloud has lost what the caller read.
-                Err(homestate_core::Error::InvalidInput(_)) => continue,
-                seen => seen?,
-            };
-            basis.supersedes.retain(|version| !seen.supersedes.contains(version));
-            basis.supersedes.extend(seen.supersedes);
-            basis.read_position = basis.read_position.max(seen.read_position);
-        }
-        if item.versions.iter().any(|live| !basis.supersedes.contains(&live.version)) {
-            let (device, mut known) = (self.store.get_principal().device, Vec::new());
-            for live in self.get_item(&item.key)?.versions {
-                if basis.supersedes.contains(&live.version)
-                    || (live.device == device && self.is_own_write(&item.key, live.version)?)
-                {
-                    known.push(live.version);
-                }
-            }
-            basis = item.get_read_basis(&known, basis.read_position, self.state.head.position);
-        }
-        Ok(Some(basis))
     }
 }
 

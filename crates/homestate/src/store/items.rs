@@ -76,12 +76,13 @@ pub struct ItemPage {
     pub token: ReadToken,
     /// The `after_key` of the next page, or `None` on the last.
     pub next_after_key: Option<String>,
+    has_only_conflicts: bool,
 }
 
 impl ItemPage {
     /// Records the whole page, or `next_item`, whose predecessors are recorded.
     fn record_read(&self, caller: &super::Caller, request: &PageRequest, next_item: Option<&Item>) {
-        if self.token.read.coverage == Coverage::Conflicts {
+        if self.has_only_conflicts {
             let items = next_item.map_or(&self.items[..], std::slice::from_ref);
             items.iter().for_each(|item| caller.record_read(&self.get_item_token(item)));
         } else {
@@ -214,7 +215,10 @@ impl StoreTransaction<'_> {
         let item = self.get_item_versions(&write.key)?;
         let basis = match &write.replaces {
             Some(token) => token.get_basis(self, &item)?,
-            None => self.get_implicit_basis(&item, self.store.get_principal().device)?,
+            None => {
+                let (principal, options) = (self.store.get_principal(), self.get_basis_options());
+                contract::prepare_basis(self, principal, &item, write.value.is_none(), &options)?
+            }
         };
         Ok(PreparedWrite { key: write.key.clone(), value: write.value.clone(), basis })
     }
@@ -256,12 +260,20 @@ impl StoreTransaction<'_> {
         let next_after_key = items.last().filter(|_| !is_exhausted).map(|item| item.key.clone());
         // A leaf lists the conflicts of its subscription.
         LeafState::load(self)?.iter().for_each(|state| items.retain(|item| state.holds(&item.key)));
-        let coverage = match (filter, &page.after_key) {
-            (RowFilter::Conflicts, _) => Coverage::Conflicts,
-            (RowFilter::All, None) => Coverage::AllItems,
-            (RowFilter::All, Some(_)) => Coverage::NoItems,
+        let has_only_conflicts = filter == RowFilter::Conflicts;
+        let coverage = match (&page.after_key, has_only_conflicts) {
+            (None, false) => Coverage::AllItems,
+            (None, true) if is_exhausted && self.holds_prefix(prefix)? => Coverage::Conflicts,
+            _ => Coverage::NoItems,
         };
-        Ok(ItemPage { items, token: self.get_prefix_token(prefix)?.with_coverage(coverage), next_after_key })
+        let token = self.get_prefix_token(prefix)?.with_coverage(coverage);
+        Ok(ItemPage { items, token, next_after_key, has_only_conflicts })
+    }
+
+    /// Reports whether the store has every item under the stored `prefix`, which a leaf may not.
+    #[doc(hidden)]
+    pub fn holds_prefix(&self, prefix: &str) -> Result<bool> {
+        Ok(LeafState::load(self)?.is_none_or(|state| state.holds(prefix)))
     }
 
     /// Returns a page of stored items in the stored order, and whether no item follows it.

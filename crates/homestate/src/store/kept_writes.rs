@@ -111,14 +111,14 @@ impl Store {
         self.read(|transaction| Ok(list_summaries(transaction)?.into_iter().map(|(_, kept)| kept).collect()))
     }
 
-    /// Exports the [`KeptWrites`] that have the name `scope`, or else that scope, as [`Self::export_with_token`].
+    /// Exports the [`KeptWrites`] that have the name `scope`, or else that scope, as [`Self::export_with_tokens`].
     #[doc(hidden)]
-    pub fn export_scope(&self, scope: Option<&str>, output: impl io::Write) -> Result<Option<ReadToken>> {
+    pub fn export_scope(&self, scope: Option<&str>, output: impl io::Write) -> Result<Vec<ReadToken>> {
         match scope {
             Some(name) if self.list_kept_writes()?.iter().any(|kept| kept.scope == name) => {
-                self.export_kept_writes(name, output).map(|_| None)
+                self.export_kept_writes(name, output).map(|_| Vec::new())
             }
-            _ => self.open_scope(scope)?.export_with_token(output).map(|(_, token)| Some(token)),
+            _ => self.open_scope(scope)?.export_with_tokens(output).map(|(_, tokens)| tokens),
         }
     }
 

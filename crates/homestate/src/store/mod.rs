@@ -77,7 +77,7 @@ pub(crate) use self::integrity::spare::find_store_device;
 pub(crate) use self::migration::COMPARISON_DOCUMENT;
 pub(crate) use self::rewind::Rewind;
 pub use self::{
-    caller::Caller,
+    caller::{Caller, DeferredReads},
     changes::{Change, ChangePage},
     database::FORMAT_VERSION,
     items::{ItemPage, ItemRead, PageRequest, Write},

@@ -342,11 +342,12 @@ impl ItemView for StoreTransaction<'_> {
         self.store.get_household_id()
     }
 
-    fn get_implicit_basis(&mut self, item: &Item, device: core::DeviceId) -> core::Result<core::item::CausalContext> {
-        let head = self.state.head.position;
-        let basis = self.find_remembered_basis(item)?.unwrap_or_else(|| item.get_blind_basis(device, head));
-        // An older `read_position` would contest the commits that this device has received since.
-        Ok(if item.may_hide_delete() { basis } else { core::item::CausalContext { read_position: head, ..basis } })
+    fn get_caller_basis(&mut self, item: &Item, _device: core::DeviceId) -> core::Result<core::item::CallerBasis> {
+        Ok(self.compute_caller_basis(item)?)
+    }
+
+    fn has_all_writes_after(&mut self, position: Position) -> core::Result<bool> {
+        Ok(self.state.compaction_horizon <= position)
     }
 
     fn is_device(&self) -> bool {

@@ -124,14 +124,15 @@ impl Store {
 
     /// As [`Self::export`]. It is a read of every item by `caller`, or by this handle if that is `None`.
     pub fn export_as(&self, caller: Option<Arc<Caller>>, output: impl io::Write) -> Result<u64> {
-        let (line_count, token) = self.export_with_token(output)?;
-        caller.as_deref().unwrap_or(&self.caller).record_read(&token);
+        let (line_count, tokens) = self.export_with_tokens(output)?;
+        caller.as_deref().unwrap_or(&self.caller).record_reads(&tokens);
         Ok(line_count)
     }
 
-    /// As [`Self::export`], but it is no read until the returned token is passed to [`Caller::record_read`].
-    pub fn export_with_token(&self, output: impl io::Write) -> Result<(u64, ReadToken)> {
-        self.open_scope(None)?.export_with_token(output)
+    /// As [`Self::export`], but it is no read until the returned tokens are passed to [`Caller::record_reads`]. A leaf returns
+    /// one for each subscribed prefix.
+    pub fn export_with_tokens(&self, output: impl io::Write) -> Result<(u64, Vec<ReadToken>)> {
+        self.open_scope(None)?.export_with_tokens(output)
     }
 }
 
@@ -139,13 +140,13 @@ impl ScopedStore<'_> {
     /// As [`Store::export`]. It fails after the last line if it has omitted a value that fails authentication, or if
     /// the store is a leaf that lacks this named scope.
     pub fn export(&self, output: impl io::Write) -> Result<u64> {
-        let (line_count, token) = self.export_with_token(output)?;
-        self.store.caller.record_read(&token);
+        let (line_count, tokens) = self.export_with_tokens(output)?;
+        self.store.caller.record_reads(&tokens);
         Ok(line_count)
     }
 
-    /// As [`Store::export_with_token`].
-    pub fn export_with_token(&self, mut output: impl io::Write) -> Result<(u64, ReadToken)> {
+    /// As [`Store::export_with_tokens`].
+    pub fn export_with_tokens(&self, mut output: impl io::Write) -> Result<(u64, Vec<ReadToken>)> {
         let (scope, prefix) = (self.scope, &self.scope.encode_prefix("")?);
         let scope_name = scope.get_id().map(|id| self.find_scope_name(id)).transpose()?;
         let (mut line_count, mut unreadable_count) = (0, 0);
@@ -156,20 +157,22 @@ impl ScopedStore<'_> {
             unreadable_count += unreadable_versions.len();
             write_lines(&item, scope_name.as_deref(), false, &mut output)
         };
-        let (token, salvaged) = self.store.read_snapshot(|transaction| {
+        let (tokens, salvaged) = self.store.read_snapshot(|transaction| {
             if let Some(mut salvaged) = read_salvaged_items(transaction)? {
                 salvaged.items.drain(..).try_for_each(&mut write_item)?;
-                return Ok((ReadToken::for_prefix(prefix, false, Knowledge::default()), Some(salvaged)));
+                return Ok((vec![ReadToken::for_prefix(prefix, false, Knowledge::default())], Some(salvaged)));
             }
             transaction.read_ahead = Some(Default::default());
-            let (token, leaf) = (transaction.get_prefix_token(prefix)?, super::leaf::LeafState::load(transaction)?);
+            let leaf = super::leaf::LeafState::load(transaction)?;
+            let prefixes = leaf.as_ref().map_or_else(|| vec![prefix.clone()], |leaf| leaf.list_held_prefixes(prefix));
+            let tokens = prefixes.iter().map(|prefix| transaction.get_prefix_token(prefix)).collect::<Result<_>>()?;
             // A leaf's own unsent write stays exportable after it has unsubscribed.
             let is_own = |item: &Item| item.versions.iter().any(|live| live.device == self.store.principal.device);
             visit_sorted_items(transaction, scope, prefix, |item| {
                 let is_held = leaf.as_ref().is_none_or(|leaf| leaf.holds(&item.key) || is_own(&item));
                 if is_held { write_item(item) } else { Ok(()) }
             })?;
-            Ok((token, None))
+            Ok((tokens, None))
         })?;
         output.flush()?;
         salvaged.iter().try_for_each(check_salvage)?;
@@ -180,7 +183,7 @@ impl ScopedStore<'_> {
             let message = format!("the export lacks {unreadable_count} values that fail authentication");
             return Err(homestate_core::Error::Malformed(message).into());
         }
-        Ok((line_count, token))
+        Ok((line_count, tokens))
     }
 
     /// Returns the id if a restore has lost the scope's record since it was opened.

@@ -57,7 +57,9 @@ fn report_on_an_unclaimed_commit_frees_its_slot() {
         assert_eq!(count_free_hold_slots(&mut world.log).unwrap(), MAX_HELD_ACTIONS - 1);
         let report = Outcome::Succeeded.into();
         if is_from_service {
-            world.send_request(Request::Report { request_id: "trip".into(), report }).unwrap();
+            world
+                .send_request(Request::Report { request_id: "trip".into(), report, on_unread: Default::default() })
+                .unwrap();
         } else {
             world.get_store(PHONE).report_outcome("trip", report).unwrap();
             world.sync(PHONE);

@@ -163,7 +163,15 @@ fn pending_effect_cannot_be_reported_as_void() {
         assert_committed(&world.submit_and_sync(LAPTOP, action.clone()));
         for outcome in [Outcome::Failed, Outcome::NotRun, Outcome::Unknown] {
             assert!(world.get_store(LAPTOP).report_outcome("trip", outcome.into()).is_err());
-            assert!(world.send_request(Request::Report { request_id: "trip".into(), report: outcome.into() }).is_err());
+            assert!(
+                world
+                    .send_request(Request::Report {
+                        request_id: "trip".into(),
+                        report: outcome.into(),
+                        on_unread: Default::default()
+                    })
+                    .is_err()
+            );
         }
         assert_refused(&world.submit_and_sync(PHONE, action), Reason::Duplicate);
         assert_eq!(world.get_budget().spent, 600);

@@ -88,7 +88,11 @@ fn no_request_grows_a_household_without_bound_and_a_delete_reopens_the_gate() {
         |world, index| {
             let request_id = format!("reported-{index}");
             _ = world.send_as_operator(build_submission(Action::new(&request_id, "book")));
-            Request::Contract(contract::Request::Report { request_id, report: build_report() })
+            Request::Contract(contract::Request::Report {
+                request_id,
+                report: build_report(),
+                on_unread: Default::default(),
+            })
         },
         |world, index| Request::Write(vec![build_delete(world, &format!("{index:01000}"))]),
         |world, index| {

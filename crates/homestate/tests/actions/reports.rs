@@ -6,7 +6,13 @@ use homestate_core::contract::Request;
 use crate::world::*;
 
 fn report_from_cloud(world: &mut World, report: &Report) {
-    world.send_request(Request::Report { request_id: "trip".into(), report: report.clone() }).unwrap();
+    world
+        .send_request(Request::Report {
+            request_id: "trip".into(),
+            report: report.clone(),
+            on_unread: Default::default(),
+        })
+        .unwrap();
 }
 
 fn build_charge_report(charged: u64) -> Report {

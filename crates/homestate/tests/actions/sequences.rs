@@ -276,7 +276,13 @@ fn success_that_overturns_a_reported_failure_applies_the_writes() {
     world.submit_and_sync(LAPTOP, plan_step(&world, "book", "flight", &[]));
     (0..2).for_each(|_| world.sync_all());
     world.get_store(PHONE).report_outcome("flight", Outcome::Succeeded.into()).unwrap();
-    world.send_request(Request::Report { request_id: "flight".into(), report: Outcome::Failed.into() }).unwrap();
+    world
+        .send_request(Request::Report {
+            request_id: "flight".into(),
+            report: Outcome::Failed.into(),
+            on_unread: Default::default(),
+        })
+        .unwrap();
     (0..2).for_each(|_| world.sync_all());
     assert_eq!(get_values(&world, WATCH, "trip"), ["flight booked"]);
     assert_gate_is_empty(&mut world);
@@ -325,7 +331,13 @@ fn forbidden_success_write_that_the_cloud_applies_is_a_conflict() {
             WATCH,
             Action { executor: Executor::Device, writes_on_success, ..Action::new("ask", "timer") },
         );
-        world.send_request(Request::Report { request_id: "ask".into(), report: Outcome::Succeeded.into() }).unwrap();
+        world
+            .send_request(Request::Report {
+                request_id: "ask".into(),
+                report: Outcome::Succeeded.into(),
+                on_unread: Default::default(),
+            })
+            .unwrap();
         world.sync_all();
         assert!(world.get_store(LAPTOP).get("rule/wire").unwrap().item.is_conflict());
         assert_eq!(get_values(&world, LAPTOP, "rule/wire").len(), 1 + usize::from(previous_value.is_some()));

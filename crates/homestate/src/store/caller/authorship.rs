@@ -13,7 +13,7 @@ use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Caller, StoreTransaction};
+use super::StoreTransaction;
 use crate::Result;
 
 const BUCKET_PREFIX: &str = "authorship/bucket/";
@@ -44,18 +44,6 @@ fn build_bucket_name(key: &str) -> String {
     format!("{BUCKET_PREFIX}{}", xxh3_64(key.as_bytes()) % BUCKET_COUNT)
 }
 
-impl Caller {
-    /// As [`Self::for_anonymous_clients`], for one action of a client that passes its reads as tokens. That action supersedes
-    /// the writes of the earlier actions with this `session` name.
-    pub fn for_session(session: &str) -> Self {
-        Self { name_hash: Some(!xxh3_64(session.as_bytes())), is_anonymous: true, ..Self::new(usize::MAX) }
-    }
-}
-
-pub(crate) fn get_caller_name_hash(transaction: &StoreTransaction<'_>) -> Option<u64> {
-    transaction.get_caller().name_hash
-}
-
 /// Returns the entries oldest first. A check of a put renews its entry.
 fn read_bucket(transaction: &StoreTransaction<'_>, key: &str) -> Result<Vec<Entry>> {
     Ok(transaction.read_document(&build_bucket_name(key))?.unwrap_or_default())
@@ -63,12 +51,15 @@ fn read_bucket(transaction: &StoreTransaction<'_>, key: &str) -> Result<Vec<Entr
 
 /// Attributes `origin` to this transaction's caller if it is named, and forgets the superseded versions of `key`.
 pub(super) fn record_origin(transaction: &mut StoreTransaction<'_>, key: &str, origin: Origin) -> Result<()> {
-    get_caller_name_hash(transaction).map_or(Ok(()), |name_hash| store_origin(transaction, name_hash, key, origin))
+    transaction
+        .get_caller()
+        .get_name_hash()
+        .map_or(Ok(()), |name_hash| store_origin(transaction, name_hash, key, origin))
 }
 
 /// Stores the deletes of `action` for [`supersede_action_deletes`], if a handle submits it.
 pub(super) fn record_handle_deletes(transaction: &mut StoreTransaction<'_>, action: &Action) -> Result<()> {
-    let is_handle = !transaction.has_caller();
+    let is_handle = transaction.get_caller().is_handle();
     for write in action.writes.iter().filter(|write| is_handle && write.value.is_none()) {
         let origin = Origin::Action { request_id: action.request_id.clone() };
         store_origin(transaction, HANDLE_NAME_HASH, &write.key, origin)?;
@@ -132,7 +123,10 @@ pub(crate) fn is_own_action(transaction: &StoreTransaction<'_>, key: &str, reque
 
 /// Returns the stored origins of the writes of this transaction's caller to `key`.
 pub(super) fn list_origins(transaction: &StoreTransaction<'_>, key: &str) -> Result<Vec<Origin>> {
-    get_caller_name_hash(transaction).map_or(Ok(Vec::new()), |name_hash| read_origins(transaction, name_hash, key))
+    transaction
+        .get_caller()
+        .get_name_hash()
+        .map_or(Ok(Vec::new()), |name_hash| read_origins(transaction, name_hash, key))
 }
 
 fn read_origins(transaction: &StoreTransaction<'_>, name_hash: u64, key: &str) -> Result<Vec<Origin>> {
@@ -147,7 +141,8 @@ pub(crate) fn supersede_action_deletes(
     action: &Action,
     writes: &mut [PreparedWrite],
 ) -> Result<()> {
-    let name_hash = if transaction.has_caller() { get_caller_name_hash(transaction) } else { Some(HANDLE_NAME_HASH) };
+    let caller = transaction.get_caller();
+    let name_hash = if caller.is_handle() { Some(HANDLE_NAME_HASH) } else { caller.get_name_hash() };
     let Some(name_hash) = name_hash.filter(|_| !writes.is_empty()) else { return Ok(()) };
     let absent_keys = FxHashSet::from_iter(action.reads.iter().filter_map(|token| match &token.read.selector {
         Selector::Key { key, is_absent: true, .. } => Some(key),

@@ -125,6 +125,11 @@ impl LeafState {
         is_system_key(name) || name.starts_with(core::delegation::READ_PREFIX) || self.active.covers(name)
     }
 
+    /// Returns the prefixes under `prefix` that the log is complete for.
+    pub fn list_held_prefixes(&self, prefix: &str) -> Vec<String> {
+        self.active.intersect(&PrefixSet::from_iter([prefix.to_owned()])).iter().map(str::to_owned).collect()
+    }
+
     pub fn check_name(&self, transaction: &mut StoreTransaction<'_>, name: &str) -> core::Result<()> {
         if self.holds(name) {
             return Ok(());

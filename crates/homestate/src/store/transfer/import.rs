@@ -4,7 +4,7 @@ use std::{io::BufRead, sync::Arc};
 
 use bytes::Bytes;
 use homestate_core::{
-    item::{CausalContext, LiveVersion, PreparedWrite},
+    item::{CausalContext, Item, LiveVersion, PreparedWrite},
     limits::{self, MAX_TRANSACTION_BYTES},
     scope::{Scope, ScopeId},
     view::ItemView,
@@ -66,17 +66,6 @@ impl ScopedStore<'_> {
 
     /// As [`Store::import_as`].
     pub fn import_as(&self, caller: Option<Arc<Caller>>, input: impl BufRead) -> Result<ImportSummary> {
-        self.import_with_check(caller, input, |_, _| Ok(()))
-    }
-
-    /// As [`Self::import_as`]. `check_write` gets the stored form of each item's first line before it is saved, and its error
-    /// aborts the import.
-    pub fn import_with_check(
-        &self,
-        caller: Option<Arc<Caller>>,
-        input: impl BufRead,
-        mut check_write: impl FnMut(&mut StoreTransaction<'_>, &Write) -> Result<()>,
-    ) -> Result<ImportSummary> {
         let target_name = self.scope.get_id().map(|id| self.find_scope_name(id)).transpose()?;
         self.store.write(|transaction| {
             transaction.caller = caller;
@@ -109,7 +98,6 @@ impl ScopedStore<'_> {
                     Some(item) if is_conflict && item.is_conflict && item.key == write.key => item,
                     previous => {
                         previous.map_or(Ok(()), |mut item| item.save_values(transaction, &mut summary))?;
-                        check_write(transaction, &write)?;
                         ItemImport::new(transaction, self.scope, &write, is_conflict, replaces_conflict)?
                     }
                 };
@@ -135,19 +123,19 @@ impl ItemImport {
         is_conflict: bool,
         replaces_conflict: bool,
     ) -> Result<Self> {
-        let (mut basis, mut remaining_versions) = (transaction.prepare_write(write)?.basis, Vec::new());
-        if is_conflict || replaces_conflict {
-            let item = transaction.get_item(&write.key)?;
-            if item.is_conflict() && replaces_conflict {
-                basis = CausalContext {
-                    supersedes: item.get_version_ids(),
-                    read_position: transaction.state.head.position,
-                };
-            } else if item.is_conflict() {
-                remaining_versions =
-                    item.versions.into_iter().filter(|live| !basis.supersedes.contains(&live.version)).collect();
+        let item = (is_conflict || replaces_conflict).then(|| transaction.get_item(&write.key)).transpose()?;
+        let (basis, remaining_versions) = match item.filter(Item::is_conflict) {
+            Some(item) if replaces_conflict => {
+                let read_position = transaction.state.head.position;
+                (CausalContext { supersedes: item.get_version_ids(), read_position }, Vec::new())
             }
-        }
+            conflict => {
+                let basis = transaction.prepare_write(write)?.basis;
+                let mut versions = conflict.map_or(Vec::new(), |item| item.versions);
+                versions.retain(|live| !basis.supersedes.contains(&live.version));
+                (basis, versions)
+            }
+        };
         Ok(Self {
             scope,
             key: write.key.clone(),

@@ -359,7 +359,9 @@ fn refund_finds_a_late_charge_of_a_week_that_began_in_the_previous_month() {
     assert_committed(&world.submit_and_sync(PHONE, build_booking("first", 0)));
     world.advance_time(7 * DAY_MS);
     let report = contract::Report { charged: Some(600), ..Outcome::Succeeded.into() };
-    world.send_request(contract::Request::Report { request_id: "first".into(), report }).unwrap();
+    world
+        .send_request(contract::Request::Report { request_id: "first".into(), report, on_unread: Default::default() })
+        .unwrap();
     set_period(&mut world, PeriodLength::Month);
     assert_eq!(world.get_budget().spent, 600);
     refund_spend(&mut world, "first", 600);

@@ -164,7 +164,13 @@ fn a_leaf_saves_again_the_idempotency_key_of_a_commit_that_it_first_saw_as_faile
     world.sync(LAPTOP);
     let name = format!("{}:first", get_device_id(WATCH));
     world.get_store(LAPTOP).report_outcome(&name, Outcome::Succeeded.into()).unwrap();
-    world.send_request(contract::Request::Report { request_id: name, report: Outcome::Failed.into() }).unwrap();
+    world
+        .send_request(contract::Request::Report {
+            request_id: name,
+            report: Outcome::Failed.into(),
+            on_unread: Default::default(),
+        })
+        .unwrap();
     world.sync(WATCH);
     assert_eq!(world.get_status(WATCH, "first").outcome, Some(Outcome::Failed));
     [LAPTOP, WATCH].into_iter().for_each(|index| world.sync(index));

@@ -15,7 +15,11 @@ fn report_does_not_overturn_an_unreported_outcome() {
     world.get_store(PHONE).report_outcome("trip", Outcome::Failed.into()).unwrap();
     world.sync(PHONE);
     world.restore();
-    let report = contract::Request::Report { request_id: "trip".into(), report: Outcome::Succeeded.into() };
+    let report = contract::Request::Report {
+        request_id: "trip".into(),
+        report: Outcome::Succeeded.into(),
+        on_unread: Default::default(),
+    };
     assert_fails_for_hold(&mut world, report.clone());
     world.sync_all();
     assert!(matches!(world.send_request(report), Err(core::Error::InvalidInput(_))));

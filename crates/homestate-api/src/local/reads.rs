@@ -1,0 +1,58 @@
+//! The reads of one response. They count for its caller only once the response is delivered.
+
+use std::sync::Arc;
+
+use homestate::Caller;
+use homestate_core::token::ReadToken;
+
+use crate::{Item, Response, operations::parse_page_token};
+
+#[must_use]
+#[derive(Default)]
+pub struct PendingReads {
+    /// `None` if there is nothing to record.
+    caller: Option<Arc<Caller>>,
+    item_tokens: Vec<ReadToken>,
+    list_page: Option<ListPage>,
+}
+
+struct ListPage {
+    page: Option<String>,
+    next_page: Option<String>,
+    token: ReadToken,
+}
+
+impl PendingReads {
+    /// `page` is the cursor that a `list` request has passed.
+    pub(super) fn new(caller: Arc<Caller>, page: Option<String>, response: &Response) -> Self {
+        if !caller.remembers_reads() {
+            return Self::default();
+        }
+        let mut list_page = None;
+        let items: &[Item] = match response {
+            Response::Get(item) => std::slice::from_ref(item),
+            Response::List(list) => {
+                let token = list.token.clone().or_else(|| parse_page_token(list.next_page.as_deref()?));
+                list_page = token.map(|token| ListPage { page, next_page: list.next_page.clone(), token });
+                &list.items
+            }
+            Response::ListConflicts(page) => &page.items,
+            Response::Changes(page) => &page.items,
+            Response::Search(hits) => &hits.items,
+            Response::ListUnsynced(unsynced) => &unsynced.items,
+            _ => return Self::default(),
+        };
+        Self { caller: Some(caller), item_tokens: items.iter().map(|item| item.token.clone()).collect(), list_page }
+    }
+
+    /// Call it once the client has the response.
+    pub fn record(self) {
+        match (self.caller, self.list_page) {
+            (Some(caller), Some(ListPage { page, next_page, token })) => {
+                caller.record_list_page([page.as_deref(), next_page.as_deref()], &token, &self.item_tokens)
+            }
+            (Some(caller), None) => caller.record_reads(&self.item_tokens),
+            (None, _) => {}
+        }
+    }
+}

@@ -40,6 +40,11 @@ pub enum BackupError {
     )]
     OutdatedHousehold(HouseholdId),
     #[error(
+        "household {0} was created again before this restore, and has accepted writes; empty every disk and restore \
+         again, or keep it and give up this location's writes with --allow-gaps"
+    )]
+    RecreatedHousehold(HouseholdId),
+    #[error(
         "the backup location has no exact state of household {household} at Unix time {time_ms} ms: its archive was \
          stopped or behind, the commit times are lost, or a device has not reported since a restore; choose another \
          time, such as {base_time_ms} for the preceding backup"
@@ -123,6 +128,9 @@ impl Gaps {
             }
             BackupError::OutdatedHousehold(household) if self.is_allowed => {
                 format!("household {household} was restored earlier, without some of this location's writes")
+            }
+            BackupError::RecreatedHousehold(household) if self.is_allowed => {
+                format!("household {household} was created again, and has none of this location's writes")
             }
             BackupError::OutdatedBackup(description) if self.is_allowed => description.clone(),
             BackupError::Damaged { .. } | BackupError::Gap { .. } if self.is_allowed => error.to_string(),

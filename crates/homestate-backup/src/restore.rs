@@ -12,7 +12,9 @@ use futures::{StreamExt, TryStreamExt};
 use homestate_core::{
     Cursor, HouseholdId,
     membership::directory::is_directory,
+    record::Record,
     restore::{Generation, RestoreSource},
+    system::SystemKey,
     view::ItemView,
 };
 use homestate_storage::{HouseholdHandle, RestoreEntry, RestoreStep, ShardChange, ShardPhase, Storage};
@@ -82,7 +84,9 @@ pub async fn restore_shard(
     }
     if is_archive && status.phase == ShardPhase::Serving && has_own_manifest(repository, target).await? {
         let households = storage.list_households(shard).into_iter().filter(|id| !is_directory(*id));
-        return Ok(RestoreReport { existing_count: households.count() as u64, ..RestoreReport::default() });
+        let (existing_count, skipped_households) =
+            (households.count() as u64, storage.list_unrestored_households(shard));
+        return Ok(RestoreReport { existing_count, skipped_households, ..RestoreReport::default() });
     }
     let is_rolled_back =
         matches!(status.phase, ShardPhase::RolledBack | ShardPhase::Restoring { is_rolled_back: true });
@@ -164,8 +168,10 @@ pub async fn check_shard_restore(
             }
             continue;
         };
-        if !is_directory(id) && is_restored_behind(household, &image).await? {
-            return Err(BackupError::OutdatedHousehold(id));
+        match compare_with_image(household, &image).await? {
+            ExistingHousehold::Current => {}
+            ExistingHousehold::Replaceable => image.verify_objects(repository, id).await?,
+            ExistingHousehold::Conflicting(error) => return Err(error),
         }
     }
     Ok(())
@@ -223,11 +229,14 @@ async fn apply_image(
     let (survivors, existing): (Vec<_>, Vec<_>) = list_replicas(target).into_iter().partition(|_| is_rolled_back);
     for household in existing {
         let id = household.get_id();
-        let Some(image) = households.remove(&id).filter(|_| !is_directory(id)) else { continue };
-        if is_restored_behind(household, &image).await? {
-            gaps.tolerate_error(BackupError::OutdatedHousehold(id))?;
+        let Some(image) = households.get(&id) else { continue };
+        match compare_with_image(household, image).await? {
+            ExistingHousehold::Current => {}
+            ExistingHousehold::Replaceable => continue,
+            ExistingHousehold::Conflicting(error) => gaps.tolerate_error(error)?,
         }
-        report.existing_count += 1;
+        households.remove(&id);
+        report.existing_count += u64::from(!is_directory(id));
     }
     let image_heads = Vec::from_iter(survivors.iter().map(|replica| Some(households.get(&replica.get_id())?.head)));
     let beginnings =
@@ -442,12 +451,50 @@ async fn find_highest_generation(target: &impl LedShard) -> Result<Generation> {
     Ok(highest_generation)
 }
 
-/// Reports whether `household` came from an earlier restore, and lacks the end of `image`.
-async fn is_restored_behind(household: HouseholdHandle, image: &HouseholdImage) -> Result<bool> {
-    let head = image.head;
-    let is_behind =
-        move || Ok(read_generation(&household)? > Generation(0) && !household.lock_for_query()?.contains_cursor(head)?);
-    Ok(!image.is_placeholder && run_blocking(is_behind).await?)
+/// How a household that the shard has before its restore relates to the image with the same id.
+enum ExistingHousehold {
+    /// It has all of the image, or it is a directory, whose entries the restore's last step registers again.
+    Current,
+    /// It has nothing but its own creation, so the image replaces it.
+    Replaceable,
+    /// Each of the two has writes that the other lacks, or may have.
+    Conflicting(BackupError),
+}
+
+async fn compare_with_image(household: HouseholdHandle, image: &HouseholdImage) -> Result<ExistingHousehold> {
+    let (id, head) = (household.get_id(), image.head);
+    if is_directory(id) || image.is_placeholder {
+        return Ok(ExistingHousehold::Current);
+    }
+    run_blocking(move || {
+        if household.lock_for_query()?.contains_cursor(head)? {
+            return Ok(ExistingHousehold::Current);
+        }
+        Ok(match read_generation(&household)? {
+            Generation(0) if has_only_creation(&household)? => ExistingHousehold::Replaceable,
+            Generation(0) => ExistingHousehold::Conflicting(BackupError::RecreatedHousehold(id)),
+            _ => ExistingHousehold::Conflicting(BackupError::OutdatedHousehold(id)),
+        })
+    })
+    .await
+}
+
+/// Reports whether the log has only the keys that a household's creation writes. It may read from disk.
+fn has_only_creation(household: &HouseholdHandle) -> Result<bool> {
+    use SystemKey::{Budget, Directive, Household, Policy};
+    let is_initial_key = |key: &str| {
+        [Household.get_key(), Policy.get_key(), Directive.get_key()].contains(&key)
+            || key.starts_with(Budget.get_prefix())
+    };
+    let mut reader = IncrementReader::new(0, false);
+    loop {
+        let (records, end) = reader.read_records(&mut household.lock_for_query()?)?;
+        let is_initial =
+            records.iter().flat_map(Record::iter_entries).all(|(_, entry)| is_initial_key(entry.header.key));
+        if !is_initial || end.is_some() {
+            return Ok(is_initial);
+        }
+    }
 }
 
 /// Reports whether the surviving replica's log is to be kept in place of the image that ends at `image_head`.

@@ -6,14 +6,22 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     CommandId, Error, METADATA_SHARD, NodeId, Result, SettingsDigest, ShardId,
-    map_commands::COMMANDS_RECORD,
-    map_records::ADDED_SHARDS_RECORD,
-    placement::{LAYOUT_RECORD, MOVED_SHARDS_RECORD, PLACED_LAYOUTS_RECORD, PlacementRule, ShardMove},
+    placement::{PlacementRule, ShardMove},
 };
 
 const MAX_SHARD_COUNT: u32 = 1 << 20;
-const MAX_RECORD_BYTES: usize = 64 << 10;
+/// Of one record. The records share no limit, so none can displace a credential. Each writer bounds its own.
+const MAX_RECORD_BYTES: usize = 1 << 20;
 const MAX_REPLICATION_FACTOR: u8 = 7;
+
+fn check_record_size(key: &str, value: &[u8]) -> Result<()> {
+    match key.len() + value.len() {
+        ..=MAX_RECORD_BYTES => Ok(()),
+        byte_count => Err(Error::InvalidChange(format!(
+            "record {key:?} would have {byte_count} bytes; the limit is {MAX_RECORD_BYTES}"
+        ))),
+    }
+}
 
 /// What the operator configures for a node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -134,6 +142,9 @@ pub enum ClusterChange {
     BalanceShards(Vec<ShardMove>),
     /// Raises the shard count, and puts the new shards into that placement.
     AddPlacedShards(u32, PlacementRule),
+    /// As `SetRecord` for each, atomically. As a command it applies only if no command has changed any of the records,
+    /// and counts as a change of the first.
+    SetRecords(Vec<(String, Option<Vec<u8>>)>),
 }
 
 impl ClusterMap {
@@ -278,23 +289,17 @@ impl ClusterMap {
                 self.shard_count = count;
             }
             ClusterChange::SetRecord { ref key, value: Some(ref value) } => {
-                let excluded_keys = [
-                    key.as_str(),
-                    LAYOUT_RECORD,
-                    PLACED_LAYOUTS_RECORD,
-                    COMMANDS_RECORD,
-                    ADDED_SHARDS_RECORD,
-                    MOVED_SHARDS_RECORD,
-                ];
-                let others = self.records.iter().filter(|(other_key, _)| !excluded_keys.contains(&other_key.as_str()));
-                let total_bytes: usize = others.chain([(key, value)]).map(|(key, value)| key.len() + value.len()).sum();
-                if total_bytes > MAX_RECORD_BYTES {
-                    return reject(format!("records would total {total_bytes} bytes; the limit is {MAX_RECORD_BYTES}"));
-                }
+                check_record_size(key, value)?;
                 self.records.insert(key.clone(), value.clone());
             }
             ClusterChange::SetRecord { ref key, value: None } => {
                 self.records.remove(key);
+            }
+            ClusterChange::SetRecords(ref records) => {
+                records.iter().try_for_each(|(key, value)| check_record_size(key, value.as_deref().unwrap_or(&[])))?;
+                for (key, value) in records.iter().cloned() {
+                    self.change_fields(&ClusterChange::SetRecord { key, value })?;
+                }
             }
             ClusterChange::MarkStarted(ref shards) => {
                 for shard in shards {

@@ -162,7 +162,7 @@ impl ClusterMap {
     }
 
     /// Makes this the first map of a metadata group that is recreated in `first_term`. `id` must be random.
-    pub(crate) fn add_incarnation(&mut self, id: u64, first_term: u64) {
+    pub fn add_incarnation(&mut self, id: u64, first_term: u64) {
         if !self.has_lineage() {
             self.create_lineage(id);
         }
@@ -171,6 +171,16 @@ impl ClusterMap {
         self.write_record(LINEAGE_RECORD, &lineage);
         self.write_record(SURVIVING_VERSION_RECORD, &Some(self.version));
         self.version = (self.version + 1).next_multiple_of(VERSIONS_PER_INCARNATION);
+    }
+
+    /// Reports whether the metadata group has ever been recreated, so that the map may lack confirmed changes.
+    pub fn is_recreated(&self) -> bool {
+        self.records.contains_key(SURVIVING_VERSION_RECORD)
+    }
+
+    /// Returns the version at which the metadata group was last recreated, or began.
+    pub fn get_incarnation_start(&self) -> u64 {
+        self.version - self.version % VERSIONS_PER_INCARNATION
     }
 
     /// Reports whether the last recreation of the metadata group began from a map that precedes `version`.

@@ -27,7 +27,7 @@ pub use error::{Error, Result};
 pub use ids::{Leader, METADATA_SHARD, NodeId, Priority, ReplicaId, ShardId};
 pub use incarnation::DiskIdentity;
 pub use map_commands::CommandId;
-pub use map_records::SettingsDigest;
+pub use map_records::{LEADER_ZONES_RECORD, SettingsDigest};
 pub use options::Options;
 pub use repair_policy::RepairDeferral;
 pub use state_machine::{

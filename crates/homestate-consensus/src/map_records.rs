@@ -13,7 +13,7 @@ use crate::{ClusterMap, NodeId, ShardId};
 pub(crate) const ADDED_SHARDS_RECORD: &str = "added_shards";
 /// Followed by a node id. Only release 0.3.0 wrote it, to complete all pending registrations of that node.
 const REGISTRATION_RECORD_PREFIX: &str = "voter_registration/";
-const LEADER_ZONES_RECORD: &str = "leader_zones";
+pub const LEADER_ZONES_RECORD: &str = "leader_zones";
 const REVOKED_NODES_RECORD: &str = "revoked_nodes";
 const AGREEMENT_RECORD: &str = "settings_agreement";
 /// The digest of each node that differs from the agreement.
@@ -268,6 +268,18 @@ mod tests {
             assert!(!map.needs_settings_report(node, 0));
         }
         assert_eq!((map.get_settings_digest(), list_different_nodes(&map)), (7, (4..=9).collect()));
+    }
+
+    #[test]
+    fn records_that_grow_with_the_cluster_displace_no_credential() {
+        let mut map = build_map();
+        let mut set_record = |key: String, byte_count| {
+            map.change_fields(&ClusterChange::SetRecord { key, value: Some(vec![0; byte_count]) })
+        };
+        set_record("sealed_directory".to_owned(), 256 << 10).unwrap();
+        (0..8_000).for_each(|shard| set_record(format!("backup_required/{shard}"), 0).unwrap());
+        set_record("device_issuer".to_owned(), 2 << 10).unwrap();
+        assert!(set_record("oversized".to_owned(), 1 << 20).is_err());
     }
 
     #[test]

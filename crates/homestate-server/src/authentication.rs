@@ -79,7 +79,11 @@ impl Credential {
         if self.node.health.check_health().await.is_err() || forward::confirm_map(&self.node).await.is_err() {
             return Err(NodeError::from_unavailable("this node refuses the token, and cannot reach the cluster"));
         }
-        self.check_locally()
+        match self.check_locally() {
+            // The restore may bring the token. The operator, who runs it, must learn of a wrong admin token.
+            Err(error) if self.api != Api::Admin => self.node.check_restore_complete().and(Err(error)),
+            result => result,
+        }
     }
 
     async fn wait_until_revoked(self) {

@@ -13,15 +13,15 @@ use homestate_net::{
 };
 use tokio::net::TcpStream;
 
-use crate::{Node, NodeError, NodeResult, bootstrap::check_restore_complete};
+use crate::{Node, NodeError, NodeResult};
 
 pub(crate) async fn serve_request(node: &Arc<Node>, accepted: Accepted<TcpStream>) -> homestate_net::Result<()> {
     let client = accepted.identity.clone().zip(accepted.get_certificate().map(<[u8]>::to_vec));
     let mut framed = Framed::new(accepted.stream, enrollment::MAX_FRAME_BYTES);
-    let (request, phase) = (framed.receive().await?, node.get_archive_setting().map(|setting| setting.phase));
+    let (request, restore_state) = (framed.receive().await?, node.check_restore_complete());
     let result = issue_certificate(node, request, client).await;
     // A restore may still bring the invite or the device.
-    let result = result.map_err(|error| check_restore_complete(node, phase).err().unwrap_or(error));
+    let result = result.map_err(|error| restore_state.err().unwrap_or(error));
     let response: enrollment::Response = match result {
         Ok(issued) => Ok(issued),
         Err(NodeError::Unavailable(cause)) => Err(Refusal::Unavailable(cause)),

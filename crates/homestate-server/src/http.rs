@@ -79,7 +79,7 @@ fn build_routes(node: &Arc<Node>) -> Router<Arc<Node>> {
         routes
             .route_layer(from_fn_with_state((node.clone(), api), recheck_token))
             .route_layer(from_fn_with_state(node.clone(), forward::forward_to_leader))
-            .route_layer(from_fn_with_state(node.clone(), crate::bootstrap::defer_not_found))
+            .route_layer(from_fn_with_state(node.clone(), crate::archive::check_route_open))
             .route_layer(from_fn_with_state(budget.clone(), limit_memory))
             .route_layer(from_fn_with_state((node.clone(), api), check_token))
     };

@@ -11,7 +11,7 @@ use axum::{
     http::HeaderMap,
 };
 use futures::StreamExt;
-use homestate_backup::{BackupError, BackupSummary, RegisterRefusal, ReplayOptions, Repository};
+use homestate_backup::{BackupError, BackupSummary, ReplayOptions, Repository};
 use homestate_consensus::{Clock, ShardId, SystemClock};
 
 use super::{
@@ -38,6 +38,10 @@ pub async fn start_backup(
     JsonBody(request): JsonBody<StartBackup>,
 ) -> NodeResult<Json<BackupPlan>> {
     let repository = open_responsive_repository(&request.location).await?;
+    if node.awaits_restore() {
+        repository.check_ownership(get_cluster_id(&node).await?).await?;
+        node.check_no_awaited_restore()?;
+    }
     check_legacy_ownership(&node, &repository).await?;
     let archive = select_backup_archive(&node, &headers, &repository, &request).await?;
     let plan = plan_backup(&node, &repository, request.location, archive).await?;
@@ -57,14 +61,6 @@ pub(super) async fn plan_backup(
     }
     let shard_count = node.consensus.get_cluster_map().shard_count;
     Ok(BackupPlan { location, backup, shard_count, archive, ..BackupPlan::default() })
-}
-
-pub(super) fn check_not_restoring(setting: Option<&ArchiveSetting>) -> NodeResult<()> {
-    if setting.is_some_and(|setting| setting.phase.is_restoring()) {
-        Err(RegisterRefusal::Restoring.into())
-    } else {
-        Ok(())
-    }
 }
 
 /// Backups of format version 1 name no cluster. They are this one's if it has, or has deleted, at least half of their

@@ -32,7 +32,7 @@ pub async fn get_cluster_status(State(node): State<Arc<Node>>) -> NodeResult<Jso
         dependent_group_count: status.dependent_group_count,
         clock_error_ms: status.clock_error_ms,
     };
-    let restoring = super::backup::check_not_restoring(node.get_archive_setting().as_ref()).is_err();
+    let restoring = node.get_archive_setting().is_some_and(|setting| setting.phase.is_restoring());
     let has_blocked_webhooks =
         status.nodes.iter().any(|node| node.leader_count > 0 && map.has_different_settings(node.id));
     Ok(Json(ClusterStatus {
@@ -49,6 +49,7 @@ pub async fn get_cluster_status(State(node): State<Arc<Node>>) -> NodeResult<Jso
         degraded_shards: status.degraded_shards,
         restoring_shards: status.restoring_shards,
         restoring,
+        awaits_restore: node.awaits_restore(),
         waiting_for_clocks: node.consensus.may_cluster_time_be_behind(),
     }))
 }

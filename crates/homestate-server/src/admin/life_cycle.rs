@@ -65,7 +65,7 @@ impl Node {
         request: membership::Request,
     ) -> NodeResult<HouseholdId> {
         // The directories are incomplete until a restore has finished.
-        super::backup::check_not_restoring(self.get_archive_setting().as_ref())?;
+        self.check_restore_complete()?;
         self.check_no_archive_outage()?;
         let Some(external_id) = external_id else {
             return self.submit_membership_request(candidate, request).await.map(|_| candidate);

@@ -115,8 +115,10 @@ fn build_routes() -> Routes {
             "Report the state of the node that receives the request.")
         .add::<(), Done, _>(Method::POST, "/node/bootstrap", crate::bootstrap::allow_bootstrap,
             "Let this node form a new cluster with the other initial nodes, if all their disks are empty.")
-        .add::<(), Done, _>(Method::POST, "/node/announce-restore", crate::bootstrap::announce_restore,
-            "Before a bootstrap: answer 503 instead of 404 for a household, until a restore is complete.")
+        .add::<(), Done, _>(Method::POST, "/node/announce-restore", crate::archive::announce_restore,
+            "Before a bootstrap: answer requests about households with 503, until a restore brings them.")
+        .add::<(), Done, _>(Method::DELETE, "/cluster/awaited-restore", crate::archive::cancel_awaited_restore,
+            "Let a cluster that awaits its restore serve without the households of its backups.")
         .add::<(), DiskConfirmed, _>(Method::POST, "/node/confirm-disk", confirm_disk,
             "Assert that this node's disk is neither old nor empty. A wrong assertion can lose confirmed data.")
         .add::<ConfirmClock, Done, _>(Method::POST, "/node/confirm-clock", confirm_clock,

@@ -30,9 +30,9 @@ use crate::{
     Node, NodeError, NodeResult,
     archive::{
         ArchivePhase, ArchiveSetting, ClusterState, LEASE_DURATION, NodeArchive, NodeShard, PING_TIMEOUT,
-        complete_lineage, end_outdated_session, get_cluster_archive, get_cluster_id, get_first_lineage_id,
-        inherit_records, open_repository, open_responsive_repository, read_archive_setting, succeed_cluster,
-        watch_location,
+        clear_awaited_restore, complete_lineage, end_outdated_session, get_cluster_archive, get_cluster_id,
+        get_first_lineage_id, inherit_records, open_repository, open_responsive_repository, read_archive_setting,
+        succeed_cluster, watch_location,
     },
     http::JsonBody,
 };
@@ -65,7 +65,7 @@ pub async fn start_restore(
     let plan_shards = || node.consensus.get_cluster_map().plan_shard_restore(&placements, shard_count);
     plan_shards()?;
     let archive = match household {
-        Some(_) => None,
+        Some(_) => node.check_no_awaited_restore().map(|()| None)?,
         None => begin_whole_restore(&node, &headers, &repository, &request, &records).await?,
     };
     for change in plan_shards()? {
@@ -357,6 +357,7 @@ pub async fn complete_restore(
     }
     if plan.archive.is_some() || plan.is_passive {
         procedures::complete_restore(&NodeArchive::new(&node, None), plan.archive).await?;
+        clear_awaited_restore(&node).await?;
     }
     Ok(Json(Done {}))
 }

@@ -245,7 +245,8 @@ pub async fn recover_shard(
         let node = &task_node;
         let phase = node.storage.get_shard_status(shard).phase;
         if !matches!(phase, ShardPhase::RolledBack | ShardPhase::Restoring { is_rolled_back: true }) {
-            return Ok(BackupProgress::default());
+            let skipped_households = node.storage.list_unrestored_households(shard);
+            return Ok(BackupProgress { skipped_households, ..BackupProgress::default() });
         }
         let archive = reconcile_archive(node, &body).await?;
         let target = NodeShard::acquire(node, shard).await?;

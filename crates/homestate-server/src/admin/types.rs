@@ -38,6 +38,10 @@ pub struct ClusterStatus {
     pub restoring_shards: Vec<u32>,
     /// A restore of the whole cluster has started and not finished.
     pub restoring: bool,
+    /// The nodes have formed the cluster for a restore that has not started, so it serves no household. It does not
+    /// affect `healthy`.
+    #[serde(default)]
+    pub awaits_restore: bool,
     /// After a stop of all nodes, gated actions, webhooks, grants and invites wait for enough clocks to agree. It does
     /// not affect `healthy`.
     #[serde(default)]

@@ -4,6 +4,7 @@
 //! record decides what is archived, so a leader with an outdated map never confirms too much.
 
 mod answers;
+mod awaited_restore;
 mod commit_times;
 mod deactivation;
 mod host;
@@ -20,7 +21,7 @@ mod writer;
 use std::{
     collections::BTreeMap,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
@@ -42,6 +43,9 @@ pub(crate) use homestate_backup::{ArchivePhase, ArchiveSetting};
 use self::setting::get_archive_phase;
 pub(crate) use self::{
     answers::wait_for_archived_head,
+    awaited_restore::{
+        announce_restore, cancel_awaited_restore, check_route_open, clear_awaited_restore, get_restore_marker_path,
+    },
     host::{NodeArchive, confirm_register},
     lease::{LEASE_DURATION, LeaseExpiry},
     led_shard::NodeShard,
@@ -78,6 +82,8 @@ pub(crate) struct Archive {
     /// Each household's unarchived heads. `None` while no writer runs.
     commit_times: Mutex<Option<FxHashMap<HouseholdId, commit_times::CommitTimes>>>,
     leases: lease::Leases,
+    /// Whether the data directory has the marker of an awaited restore.
+    restore_marker: OnceLock<AtomicBool>,
     /// The start of the writer's first flush since its last successful one.
     flush_started_at: Mutex<Option<Instant>>,
     shard_locks: Mutex<FxHashMap<ShardId, Arc<tokio::sync::Mutex<()>>>>,
@@ -146,10 +152,12 @@ impl Node {
         }
     }
 
-    /// Fails while `shard` is being restored.
+    /// Fails while `shard` is being restored, or awaits the restore of the cluster.
     pub(crate) fn check_serving(&self, shard: ShardId) -> NodeResult<()> {
-        match self.storage.get_shard_status(shard).phase {
-            ShardPhase::Serving => Ok(()),
+        let status = self.storage.get_shard_status(shard);
+        match status.phase {
+            ShardPhase::Serving if status.session.is_some() || status.generation.0 > 0 => Ok(()),
+            ShardPhase::Serving => self.check_unrestored_shard_open(),
             _ => Err(NodeError::Unavailable(format!("shard {shard} is being restored"))),
         }
     }
@@ -157,8 +165,9 @@ impl Node {
     /// Returns the name, description and value of each of the archive's gauges.
     pub(crate) fn sample_archive_metrics(&self) -> [(&'static str, &'static str, u64); 5] {
         let led_shards: Vec<_> = self.consensus.watch_led_shards().borrow().keys().copied().collect();
-        let statuses: Vec<_> = led_shards.iter().map(|shard| self.storage.get_shard_status(*shard)).collect();
-        let restoring_count = statuses.iter().filter(|status| status.phase != ShardPhase::Serving).count() as u64;
+        let restoring_count = led_shards.iter().filter(|shard| self.check_serving(**shard).is_err()).count() as u64;
+        // New households are refused until the restore's last step.
+        let restoring_count = restoring_count.max(self.check_restore_complete().is_err().into());
         let unarchived_count = led_shards.iter().filter(|shard| !is_shard_archived(self, **shard)).count() as u64;
         let is_replaced = get_archive_phase(self) == Some(ArchivePhase::Replaced);
         let fenced_count = if is_replaced { led_shards.len() } else { self.archive.fenced_shards.lock().len() };
@@ -173,7 +182,11 @@ impl Node {
             ),
             ("archive_fenced_shards", "Led shards that were restored elsewhere", fenced_count as u64),
             ("unarchived_shards", "Led shards that have no archive", unarchived_count),
-            ("restoring_shards", "Led shards that serve nothing until their restore ends", restoring_count),
+            (
+                "restoring_shards",
+                "Led shards that await their restore; at least 1 until the cluster's is complete",
+                restoring_count,
+            ),
         ]
     }
 }

@@ -12,6 +12,7 @@ use tokio::{task::JoinSet, time::Instant};
 
 use super::{
     ArchivePhase, ArchiveSetting, NodeShard,
+    awaited_restore::replicate_restore_marker,
     deactivation::deactivate_idle_stores,
     host::{confirm_register, poll_register},
     is_shard_archived,
@@ -39,6 +40,7 @@ pub(crate) async fn supervise_archive(node: Arc<Node>) {
     let (mut writer, mut starter, mut writer_setting, mut last_setting) = (JoinSet::new(), JoinSet::new(), None, None);
     let mut marker = JoinSet::new();
     marker.spawn(write_pending_stop_marks(node.clone()));
+    marker.spawn(replicate_restore_marker(node.clone()));
     let (mut backup_active_at, mut term_starts) = (Instant::now(), HashMap::new());
     let identify = |setting: &Option<ArchiveSetting>| setting.clone().map(|setting| (setting.id, setting.location));
     loop {

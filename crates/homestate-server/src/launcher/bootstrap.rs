@@ -18,7 +18,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 impl ClusterDirectory {
     /// Lets empty nodes form a cluster, and waits until every shard has a leader. Returns false, and changes nothing, if
-    /// a node already belongs to one. With `precedes_restore`, the new cluster denies no household until it is restored.
+    /// a node already belongs to one. The new cluster awaits its restore with `precedes_restore`, and if this directory
+    /// knows of a backup or of a predecessor.
     pub async fn bootstrap_cluster(&self, precedes_restore: bool) -> Result<bool> {
         let (client, deadline) = (self.build_admin_client()?, Instant::now() + FORMATION_TIMEOUT);
         let mut has_sent = false;
@@ -26,13 +27,8 @@ impl ClusterDirectory {
             let status = client.get_cluster_status().await?;
             let obstacle = if status.is_unformed() {
                 has_sent = true;
-                let send_requests = async {
-                    if precedes_restore {
-                        self.call_initial_nodes(&client, "/v1/admin/node/announce-restore").await?;
-                    }
-                    self.send_bootstrap(&client).await
-                };
-                send_requests.await.err().unwrap_or_else(|| anyhow!("the nodes do not reach each other"))
+                let result = self.send_bootstrap(&client, precedes_restore).await;
+                result.err().unwrap_or_else(|| anyhow!("the nodes do not reach each other"))
             } else if status.nodes.iter().all(|node| !node.up) {
                 anyhow!("no node answers; empty nodes answer only a cluster directory with {AUTHORITY_FILE}")
             } else if has_sent && !status.stalled_shards.is_empty() {
@@ -47,8 +43,22 @@ impl ClusterDirectory {
         }
     }
 
-    pub(super) async fn send_bootstrap(&self, client: &AdminClient) -> Result<()> {
+    pub(super) async fn send_bootstrap(&self, client: &AdminClient, precedes_restore: bool) -> Result<()> {
+        if precedes_restore || self.is_successor() || !matches!(self.read_archive_record(), Ok(None)) {
+            self.call_initial_nodes(client, "/v1/admin/node/announce-restore").await?;
+        }
         self.call_initial_nodes(client, "/v1/admin/node/bootstrap").await
+    }
+
+    /// Lets a cluster that awaits its restore serve as an empty one.
+    pub async fn cancel_awaited_restore(&self) -> Result<()> {
+        let client = self.build_admin_client()?.begin_command().await?;
+        Ok(client.call::<Done>(Method::DELETE, "/v1/admin/cluster/awaited-restore", &()).await.map(drop)?)
+    }
+
+    /// Reports whether [`Self::create_successor`] has created this directory.
+    pub(super) fn is_successor(&self) -> bool {
+        !self.manifest.bootstrap.revoked_nodes.is_empty()
     }
 
     /// Posts to `path` on each initial node that is still a member, once.

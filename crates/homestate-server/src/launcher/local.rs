@@ -103,7 +103,7 @@ impl LocalCluster {
             // Every node runs here, so none that has data can be cut off.
             if status.as_ref().is_ok_and(|status| status.is_unformed() && status.nodes.iter().all(|node| node.up)) {
                 // The next iteration repeats a failed request.
-                let _ = self.directory.send_bootstrap(&client).await;
+                let _ = self.directory.send_bootstrap(&client, false).await;
             }
             ensure!(Instant::now() < deadline, "the cluster is not healthy after {START_TIMEOUT:?}: {status:?}");
             tokio::time::sleep(POLL_INTERVAL).await;

@@ -191,12 +191,16 @@ impl ClusterDirectory {
         }
         directory.build_config(&directory.get_nodes()[0]).validate()?;
         secrets.save(path)?;
-        if !directory.manifest.bootstrap.revoked_nodes.is_empty() {
+        if directory.is_successor() {
             credentials::save_successor_id(path, rand::random())?;
         }
         for node in directory.get_nodes() {
             directory.write_node(secrets, &Config { webhooks: webhooks.clone(), ..directory.build_config(node) })?;
-            files::write_private_file(&crate::bootstrap::get_marker_path(&directory.get_data_directory(node.id)), "")?;
+            let data_directory = directory.get_data_directory(node.id);
+            if directory.is_successor() {
+                files::write_private_file(&crate::archive::get_restore_marker_path(&data_directory), "")?;
+            }
+            files::write_private_file(&crate::bootstrap::get_marker_path(&data_directory), "")?;
         }
         directory.save_manifest()?;
         Ok(directory)

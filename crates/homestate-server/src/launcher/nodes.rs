@@ -133,6 +133,7 @@ impl ClusterDirectory {
         // The record precedes the manifest, after which a repeated command changes nothing.
         if !Self::exists(path) {
             self.copy_archive_record(path)?;
+            self.copy_provisioning_token(path)?;
         }
         Self::create_with(path, options, (1..=highest_node_id).collect(), &ClusterSecrets::load(&self.path)?, &webhooks)
     }

@@ -67,6 +67,15 @@ impl ClusterDirectory {
         Ok(self.read_auth()?.filter(is_missed).map(|saved| SetAuth { auth: saved.auth }))
     }
 
+    /// Copies the token, if there is one, to the cluster directory that is about to be created at `path`.
+    pub(super) fn copy_provisioning_token(&self, path: &std::path::Path) -> Result<()> {
+        let source = self.get_path().join(PROVISIONING_TOKEN_FILE);
+        if source.try_exists()? {
+            files::write_private_file(&path.join(PROVISIONING_TOKEN_FILE), files::read_text(&source)?)?;
+        }
+        Ok(())
+    }
+
     fn read_provisioning_hash(&self) -> Result<Option<TokenHash>> {
         let path = self.get_path().join(PROVISIONING_TOKEN_FILE);
         let token = path.try_exists()?.then(|| credentials::read_token(&path)).transpose()?;

@@ -25,7 +25,7 @@ use self::keys::KeySet;
 use crate::{Node, NodeError, NodeResult, admin::Done, forward, http::JsonBody};
 
 pub(crate) const SIGN_IN_RECORD: &str = "sign_in";
-/// The cluster map has 64 KiB for all settings.
+/// Every change of the cluster map copies it to each node.
 const MAX_SETTING_BYTES: usize = 24 << 10;
 /// An open stream's token is verified again this often, because its key may have been withdrawn.
 const STREAM_CHECK_INTERVAL: Duration = Duration::from_secs(30);
@@ -150,9 +150,9 @@ impl VerifiedToken {
         if node.health.check_health().await.is_err() || forward::confirm_map(node).await.is_err() {
             return Err(NodeError::from_unavailable("this node refuses the token, and cannot reach the cluster"));
         }
-        let (phase, latest) = (node.get_archive_setting().map(|archive| archive.phase), get_auth_setting(node));
+        let (restore_state, latest) = (node.check_restore_complete(), get_auth_setting(node));
         if latest.is_none() {
-            crate::bootstrap::check_restore_complete(node, phase)?;
+            restore_state?;
         }
         if latest == setting { result } else { Self::verify_with(node, latest, token).await }
     }

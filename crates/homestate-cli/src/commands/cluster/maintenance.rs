@@ -17,6 +17,17 @@ use super::{
 use crate::output::Output;
 
 const CLOCK_TIMEOUT_S: u32 = 5;
+pub(super) const AWAITED_RESTORE_ADVICE: &str = "the cluster serves no household until `cluster restore`; to give up \
+                                                 its backups instead, run `cluster bootstrap --without-restore`";
+
+#[derive(clap::Args)]
+pub struct BootstrapArgs {
+    #[command(flatten)]
+    cluster: ClusterArgs,
+    /// Serve as an empty cluster, although the cluster directory knows of a backup or of a predecessor
+    #[arg(long)]
+    without_restore: bool,
+}
 
 #[derive(clap::Args)]
 pub struct RotateTokenArgs {
@@ -43,8 +54,14 @@ pub struct ReplaceIssuerArgs {
     lock_out_unknown_devices: bool,
 }
 
-pub async fn bootstrap_cluster(cluster: ClusterArgs) -> Result<Output> {
-    let is_new = cluster.open_directory()?.bootstrap_cluster(false).await?;
+pub async fn bootstrap_cluster(BootstrapArgs { cluster, without_restore }: BootstrapArgs) -> Result<Output> {
+    let directory = cluster.open_directory()?;
+    let is_new = directory.bootstrap_cluster(false).await?;
+    if without_restore {
+        directory.cancel_awaited_restore().await?;
+    } else if directory.build_admin_client()?.get_cluster_status().await?.awaits_restore {
+        eprintln!("Note: {AWAITED_RESTORE_ADVICE}.");
+    }
     let text = if is_new { "The nodes have formed a cluster." } else { "The nodes already belong to a cluster." };
     Ok(Output::new(&json!({ "created": is_new }), text))
 }

@@ -33,8 +33,8 @@ pub enum Command {
     Init(nodes::InitArgs),
     /// Print the secret with which one node runs, in place of a copy of its directory
     ShowJoinSecret(NodeArgs),
-    /// Let empty nodes form a new cluster, and wait until it serves
-    Bootstrap(ClusterArgs),
+    /// Let empty nodes form a cluster. If it has had a backup or a predecessor, it then awaits its restore
+    Bootstrap(maintenance::BootstrapArgs),
     /// Show the nodes, and the shards that are stalled or degraded. Exit 1 if one is stalled, a restore is
     /// unfinished or no node answers
     Status(ClusterArgs),
@@ -134,7 +134,7 @@ pub fn run_command(command: Command) -> Result<Output> {
             Command::Up(args) => up::run_cluster(args).await,
             Command::Init(args) => nodes::init_cluster(args).await,
             Command::ShowJoinSecret(args) => nodes::show_join_secret(args),
-            Command::Bootstrap(cluster) => maintenance::bootstrap_cluster(cluster).await,
+            Command::Bootstrap(args) => maintenance::bootstrap_cluster(args).await,
             Command::Status(cluster) => status::show_status(cluster).await,
             Command::SafeToStop(args) => status::check_safe_to_stop(args).await,
             Command::AddNode(args) => nodes::add_node(args).await,

@@ -127,6 +127,9 @@ async fn list_connections(client: &AdminClient, status: &ClusterStatus) -> Vec<O
 }
 
 fn describe_restore(status: &ClusterStatus) -> Option<String> {
+    if status.awaits_restore {
+        return Some(super::maintenance::AWAITED_RESTORE_ADVICE.to_owned());
+    }
     if status.restoring {
         return Some("a restore has not finished; if it was interrupted, run `cluster restore` again".to_owned());
     }

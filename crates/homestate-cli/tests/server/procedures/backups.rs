@@ -85,7 +85,7 @@ fn build_service_client(cluster: &Cluster, node: NodeId) -> AdminClient {
 }
 
 /// Returns once the cloud service's put through `node` is confirmed.
-async fn put_rule(cluster: &Cluster, node: NodeId, household: HouseholdId, value: &str) {
+pub(super) async fn put_rule(cluster: &Cluster, node: NodeId, household: HouseholdId, value: &str) {
     let (path, body) =
         (format!("/v1/households/{household}/put"), json!({"key": "rule", "value": value, "request_id": value}));
     let service = build_service_client(cluster, node);
@@ -132,7 +132,7 @@ async fn call_service(cluster: &Cluster, household: HouseholdId, operation: &str
     service.call(Method::POST, &format!("/v1/households/{household}/{operation}"), body).await.unwrap()
 }
 
-async fn get_rule(cluster: &Cluster, household: HouseholdId) -> Value {
+pub(super) async fn get_rule(cluster: &Cluster, household: HouseholdId) -> Value {
     call_service(cluster, household, "get", &json!({"key": "rule"})).await["versions"][0]["value"].clone()
 }
 

@@ -2,9 +2,10 @@
 
 use homestate::{HouseholdId, Role};
 use homestate_net::{DeviceKey, enrollment::Refusal};
+use homestate_server::admin::Method;
 
 use super::{
-    backups::Location,
+    backups::{Location, erase_cluster, get_rule, put_rule},
     commands::{connect_http, format_request, read_token, send_request},
     *,
 };
@@ -70,4 +71,71 @@ async fn cluster_that_a_restore_forms_denies_no_household_until_that_is_complete
         (get_status(household, &token).await, get_status(unknown, &token).await) == (200, 404)
     })
     .await;
+}
+
+/// Returns the status of each request of a client that creates, lists and reads `household`.
+async fn send_client_requests(cluster: &Cluster, household: HouseholdId) -> Vec<u16> {
+    let node = cluster.processes.get_directory().get_nodes()[0].id;
+    let mut statuses = Vec::new();
+    for (api, request, body) in [
+        ("admin", format!("PUT /v1/admin/households/{household}"), r#"{"name": "test"}"#),
+        ("admin", "POST /v1/admin/households".to_owned(), r#"{"name": "test", "external_id": "customer"}"#),
+        ("admin", "GET /v1/admin/households".to_owned(), ""),
+        ("provisioning", "POST /v1/admin/household-ids".to_owned(), ""),
+        ("service", format!("POST /v1/households/{household}/get"), r#"{"key": "rule"}"#),
+        ("service", format!("POST {}", homestate_api::EVENTS_PATH), "{}"),
+    ] {
+        let request = format_request(&request, &read_token(cluster.get_path(), api), body);
+        statuses.push(send_request(connect_http(cluster, node).await, &request).await.0);
+    }
+    statuses
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn bootstrapped_cluster_and_successor_serve_no_client_before_their_restore() {
+    let (mut cluster, location) = (Cluster::start().await, Location::create());
+    let household = cluster.create_household().await;
+    expect_success("cluster rotate-token provisioning", cluster.get_path()).await;
+    location.back_up(&cluster).await;
+    restart_with_empty_disks(&mut cluster);
+    wait_until("the nodes form a cluster", async || cluster.run_command("cluster bootstrap").await.0 == 0).await;
+    let successor = cluster.start_successor().await;
+    for empty_cluster in [&cluster, &successor] {
+        assert_eq!(send_client_requests(empty_cluster, household).await, [503; 6]);
+        assert!(empty_cluster.admin.get_cluster_status().await.unwrap().awaits_restore);
+        let unused_location = Location::create();
+        let backup = format!("cluster backup {}", unused_location.option);
+        expect_refusal(&backup, empty_cluster.get_path(), "awaits its restore").await;
+        expect_success("cluster pause-outbox", empty_cluster.get_path()).await;
+    }
+    assert!(successor.read_metric(4, "restoring_shards").await > 0);
+
+    let report = expect_success(&format!("cluster restore {}", location.option), successor.get_path()).await;
+    assert_eq!(report["restored_count"], 1);
+    wait_until("the successor serves", async || send_client_requests(&successor, household).await == [200; 6]).await;
+    expect_success("cluster bootstrap --without-restore", cluster.get_path()).await;
+    cluster.inspect_household(cluster.create_household().await).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restore_replaces_an_empty_namesake_and_fails_at_one_with_writes() {
+    let (mut cluster, location) = (Cluster::start().await, Location::create());
+    let household = cluster.create_household().await;
+    put_rule(&cluster, 1, household, "archived").await;
+    location.back_up(&cluster).await;
+    let restore = format!("cluster restore {}", location.option);
+    for has_write in [true, false] {
+        erase_cluster(&mut cluster).await;
+        expect_success("cluster bootstrap --without-restore", cluster.get_path()).await;
+        expect_success("cluster revoke-escrow", cluster.get_path()).await;
+        let body = serde_json::json!({"name": "test", "budgets": [{"name": "travel", "limit": 100}]});
+        cluster.admin.call::<Value>(Method::PUT, &format!("/v1/admin/households/{household}"), &body).await.unwrap();
+        if has_write {
+            put_rule(&cluster, 1, household, "namesake").await;
+            expect_refusal(&restore, cluster.get_path(), "was created again").await;
+        } else {
+            assert_eq!(expect_success(&restore, cluster.get_path()).await["restored_count"], 1);
+        }
+        assert_eq!(get_rule(&cluster, household).await, if has_write { "namesake" } else { "archived" });
+    }
 }

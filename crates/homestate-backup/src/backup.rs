@@ -12,12 +12,12 @@ use crate::{
     layout::*,
     manifest::{IndexSummary, Manifest, ManifestHeader, ManifestRoot, encode_manifest, hash_heads},
     packs::PackWriter,
+    scrub::{find_damaged_objects, is_scrub_due, record_scrub},
     upload::Uploader,
     witness::find_stream_ranges,
 };
 
-/// Only a larger index is shared between backups. Sharing does not read it, so silent damage would reach all of them, and
-/// a shard with that many households rarely stays unchanged.
+/// Only a larger index is shared between backups. A shard with that many households rarely stays unchanged.
 const MAX_UNSHARED_INDEX_BYTES: u64 = 8 << 10;
 
 /// The households of a new manifest, once they are in the store.
@@ -71,10 +71,20 @@ pub async fn back_up_shard(
     let stream_offsets = continued.map(|previous| previous.header.stream_offsets.clone()).unwrap_or_default();
     let mut header = ManifestHeader { cluster, backup, generation, session, stream_offsets, ..Default::default() };
     // The barrier follows the listing, so this replica has whatever the listed segments hold.
-    let (found, intact_objects) = tokio::try_join!(
+    let (found, mut intact_objects) = tokio::try_join!(
         find_stream_ranges(repository, shard, &header, header.get_known_lengths(shard, storage), false),
         list_reusable_objects(repository, shard, previous.is_some() && !is_full)
     )?;
+    let is_scrubbed = match previous.as_ref().filter(|_| !is_full) {
+        Some(previous) if is_scrub_due(repository, shard, &previous.header, sequence).await? => {
+            find_damaged_objects(repository, previous)
+                .await?
+                .iter()
+                .for_each(|object| _ = intact_objects.remove(object));
+            true
+        }
+        reused => reused.is_none(),
+    };
     header.unbounded_streams = found.unbounded_streams;
     header.stream_offsets = found.ranges.into_iter().map(|(stream, range)| (stream, range.end)).collect();
     target.confirm_leadership().await?;
@@ -95,6 +105,9 @@ pub async fn back_up_shard(
         // The stream must also continue the manifest of an earlier attempt, so it then starts with every log.
         let archived = if is_same_session { ArchivedSet::default() } else { archived };
         target.commit_entry(ShardEntry::Change(ShardChange::RecordProgress(session, archived))).await?;
+    }
+    if is_scrubbed {
+        record_scrub(repository, shard, &backup.header, sequence.max(backup.header.backup)).await?;
     }
     Ok(uploaded_bytes)
 }

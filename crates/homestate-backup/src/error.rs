@@ -50,6 +50,11 @@ pub enum BackupError {
          time, such as {base_time_ms} for the preceding backup"
     )]
     InexactTime { household: HouseholdId, time_ms: u64, base_time_ms: u64 },
+    #[error(
+        "the cluster lacks household {0}, and no location shows the end of its log, so an export could return erased \
+         values; `cluster restore --household --allow-gaps` accepts that"
+    )]
+    UnknownErasures(HouseholdId),
     #[error("the backup store failed: {0}")]
     ObjectStore(#[from] object_store::Error),
     #[error("the backup object {object} is missing or damaged: {cause}")]

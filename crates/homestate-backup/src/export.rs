@@ -6,13 +6,13 @@ use homestate_core::{
     Error, HouseholdId, Position,
     item::Item,
     record::Record,
-    restore::{RESTORE_KEY, has_missing_report, is_unreported_removal},
+    restore::{Generation, RESTORE_KEY, has_missing_report, is_unreported_removal},
     system::is_system_key,
 };
 use homestate_storage::{ArchiveSession, RestoreStep, Storage};
 
 use crate::{
-    BackupError, ErasureRecords, ExportedItems, ReplayOptions, Repository, Result, UNKNOWN_TIME_MS,
+    BackupError, ErasureRecords, ExportedItems, ReplayOptions, Repository, Result, SourceKind, UNKNOWN_TIME_MS,
     coverage::has_coverage,
     error::{Gaps, ignore_damage},
     history::{Base, build_session_key},
@@ -20,6 +20,7 @@ use crate::{
     layout::{build_read_times_name, locate_manifests},
     manifest::{Manifest, read_manifest},
     replay::{ReplayScope, ReplayedHousehold, replay_household, replay_shard},
+    restore::has_last_log,
 };
 
 /// What the cluster has of the exported household.
@@ -43,6 +44,16 @@ impl CurrentLog {
     }
 }
 
+/// What the cluster knows beyond the location of an export.
+#[derive(Clone, Debug)]
+pub struct ExportContext {
+    pub current_log: CurrentLog,
+    /// Of the household's shard.
+    pub highest_generation: Generation,
+    /// The location that has the household's last confirmed change, unless a prune has deleted the household there.
+    pub archive: Option<Repository>,
+}
+
 /// What one session shows of the reports that a restore awaits.
 enum Reports {
     /// A user's write may have come from the lost log, or may be on a device that was removed before its report.
@@ -62,11 +73,12 @@ pub async fn export_household<F: Future<Output = Option<Repository>>>(
     household: HouseholdId,
     scope_name: Option<&str>,
     time_ms: u64,
-    current_log: CurrentLog,
+    context: ExportContext,
     spool_directory: &Path,
     open_location: impl Fn(String) -> F,
 ) -> Result<ExportedItems> {
-    let image = match replay_exactly(repository, household, time_ms, current_log, spool_directory, open_location).await
+    let current_log = context.current_log;
+    let image = match replay_exactly(repository, household, time_ms, current_log, spool_directory, &open_location).await
     {
         Err(
             error @ (BackupError::InexactTime { .. } | BackupError::TooEarly { .. } | BackupError::UnknownHousehold(_)),
@@ -75,23 +87,42 @@ pub async fn export_household<F: Future<Output = Option<Repository>>>(
     };
     let mut items = ExportedItems::read_image(repository, household, &image, scope_name, spool_directory).await?;
     if !matches!(current_log, CurrentLog::Head(_)) {
-        items.apply_erasures(read_last_erasures(repository, household, spool_directory).await?);
+        items.apply_erasures(read_last_erasures(repository, household, context, spool_directory, open_location).await?);
     }
     Ok(items)
 }
 
-/// Returns the erasures in the last state of `household` that the location has.
-async fn read_last_erasures(
+/// Returns the erasures of a household that the cluster lacks. They are at the end of its last log, which the archive
+/// has, or else `repository` or a location to which that has moved. Fails if none of them shows that end.
+async fn read_last_erasures<F: Future<Output = Option<Repository>>>(
     repository: &Repository,
     household: HouseholdId,
+    context: ExportContext,
     spool_directory: &Path,
+    open_location: impl Fn(String) -> F,
 ) -> Result<ErasureRecords> {
-    let (options, mut records) = (ReplayOptions { backup: None, allows_gaps: true }, ErasureRecords::default());
-    match replay_household(repository, household, options, None, spool_directory).await {
-        Err(BackupError::UnknownHousehold(_)) => {}
-        result => visit_records(repository, household, &result?.image, |record| records.add_writes(record)).await?,
+    let mut locations = vec![(repository.clone(), SourceKind::Passive)];
+    locations.extend(context.archive.map(|archive| (archive, SourceKind::Archive)));
+    let (mut records, mut followed_archive_id) = (ErasureRecords::default(), 0);
+    while let Some((location, kind)) = locations.pop() {
+        let replayed =
+            match replay_household(&location, household, ReplayOptions::default(), None, spool_directory).await {
+                Err(BackupError::UnknownHousehold(_) | BackupError::MissingShard(_)) => continue,
+                result => result?,
+            };
+        visit_records(&location, household, &replayed.image, |record| records.add_writes(record)).await?;
+        if has_last_log(&location, context.highest_generation, kind, &replayed).await? {
+            return Ok(records);
+        }
+        if let Some(session) = replayed.session.filter(|session| session.archive_id > followed_archive_id)
+            && kind == SourceKind::Passive
+            && let Some(successor) = location.read_successor(session.archive_id).await?
+        {
+            followed_archive_id = session.archive_id;
+            locations.extend(open_location(successor).await.map(|successor| (successor, SourceKind::Passive)));
+        }
     }
-    Ok(records)
+    Err(BackupError::UnknownErasures(household))
 }
 
 /// Returns the Unix time at which `household` was as `manifest` has it.

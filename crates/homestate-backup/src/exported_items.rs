@@ -112,7 +112,7 @@ impl ExportedItems {
     pub fn find_later_keys(&mut self, spool_directory: &Path) -> Result<impl Iterator<Item = Result<String>> + use<>> {
         let (mut later_keys, mut merge) = (SortedVersions::new(spool_directory), self.versions.start_merge()?);
         while let Some((key, state)) = self.versions.read_next_key(&mut merge)? {
-            if state.is_marked && state.is_absent() {
+            if state.is_marked && (state.is_absent() || self.later_erasures.covers(&key, 0)) {
                 later_keys.mark_key(&key)?;
             }
         }

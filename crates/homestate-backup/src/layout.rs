@@ -92,6 +92,10 @@ pub(crate) fn locate_data(shard: u32) -> Directory<2> {
     Directory(format!("{ROOT}/shards/{shard}/data"))
 }
 
+pub(crate) fn locate_scrubs(shard: u32) -> Directory<1> {
+    Directory(format!("{ROOT}/shards/{shard}/scrubs"))
+}
+
 pub(crate) fn locate_indexes(shard: u32) -> Directory<2> {
     Directory(format!("{ROOT}/shards/{shard}/indexes"))
 }

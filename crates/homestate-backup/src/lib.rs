@@ -15,6 +15,7 @@
 //! | `shards/<shard>/manifests/<generation>-<sequence>` | the shard's index and packs, and the deletions |
 //! | `shards/<shard>/indexes/<sequence>-<random>` | each household's head, and its ranges of the packs |
 //! | `shards/<shard>/data/<sequence>-<random>` | a pack: records and states of one or more households |
+//! | `shards/<shard>/scrubs/<time>` | nothing: the packs of a large shard were intact at that Unix time |
 //! | `shards/<shard>/generations/<generation>` | the claim of one restore |
 //! | `shards/<shard>/streams/<archive>-<generation>-<stream>-<sequence>` | the shard joined the stream there; the lengths of its earlier streams |
 //! | `witnesses/<shard>/streams/...` | a copy of that registration |
@@ -58,6 +59,7 @@ mod replay;
 mod repository;
 mod restore;
 mod schedule;
+mod scrub;
 mod segment;
 mod setting;
 mod shard;
@@ -74,8 +76,8 @@ pub use self::{
     directory::FULL_LOCATION_CAUSE,
     erasures::ErasureRecords,
     error::{BackupError, Result},
-    export::CurrentLog,
     export::export_household,
+    export::{CurrentLog, ExportContext},
     exported_items::ExportedItems,
     generations::check_generation,
     layout::{BackupId, BackupSummary, ClusterId},

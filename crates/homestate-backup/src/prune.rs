@@ -19,6 +19,7 @@ use crate::{
     manifest::{ManifestRoot, read_newest_header},
     replay::verify_shard,
     restore::read_unrestored_households,
+    scrub::check_kept_objects,
     stream::encode_fence,
     witness::find_stream_starts,
 };
@@ -60,6 +61,12 @@ pub async fn prune_backups(
             return Ok(0);
         };
         kept.push(summary);
+    }
+    if ids.first() != Some(&first_kept_id) {
+        let shards = futures::stream::iter(0..repository.count_shards().await?).map(Ok);
+        shards
+            .try_for_each_concurrent(REQUEST_CONCURRENCY, |shard| check_kept_objects(repository, shard, first_kept_id))
+            .await?;
     }
     // Summaries go first, so that an interrupted prune leaves no complete backup damaged.
     let summary_names = removed_ids.into_iter().map(|id| locate_summaries().build_name([id])).collect();

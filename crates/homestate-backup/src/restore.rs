@@ -314,7 +314,8 @@ pub async fn restore_household(
         report.existing_count = 1;
     } else {
         let replayed = replay_household(repository, household, options, None, target.get_spool_directory()).await?;
-        let is_complete = has_last_log(repository, target, kind, &replayed).await?;
+        let highest_generation = storage.get_shard_status(target.get_shard()).highest_generation;
+        let is_complete = has_last_log(repository, highest_generation, kind, &replayed).await?;
         let ReplayedHousehold { image, mut gaps, .. } = replayed;
         if !is_complete {
             let description = format!("the location may lack the last changes of household {household}");
@@ -335,16 +336,15 @@ pub async fn restore_household(
     target.wait_until_archived(household, head).await.map(|()| report)
 }
 
-/// Reports whether `replayed` is known to reach the household's last deletion.
-async fn has_last_log(
+/// Reports whether `replayed` is known to reach the household's last deletion. `highest_generation` is that of its shard.
+pub(crate) async fn has_last_log(
     repository: &Repository,
-    target: &impl LedShard,
+    highest_generation: Generation,
     kind: SourceKind,
     replayed: &ReplayedHousehold,
 ) -> Result<bool> {
     let Some(session) = replayed.session.filter(|_| !replayed.has_later_placeholder) else { return Ok(false) };
     // A deleted household returns only by a restore, which takes a generation.
-    let highest_generation = target.get_storage().get_shard_status(target.get_shard()).highest_generation;
     if replayed.coverage.is_deleted && highest_generation <= session.generation {
         return Ok(true);
     }

@@ -149,7 +149,7 @@ impl ClusterMap {
     }
 
     /// Stores the lineage of a map that has none. `id` must be random.
-    pub(crate) fn create_lineage(&mut self, id: u64) {
+    pub fn create_lineage(&mut self, id: u64) {
         let mut lineage = self.get_lineage();
         if lineage.incarnations.is_empty() {
             lineage.incarnations.push(Incarnation { id, first_term: 0, shard_count: self.shard_count });

@@ -107,6 +107,10 @@ impl TokenHash {
         Self(digest(&SHA256, token).as_ref().iter().map(|byte| format!("{byte:02x}")).collect())
     }
 
+    pub(crate) fn as_str(&self) -> &str {
+        &self.0
+    }
+
     pub(crate) fn matches(&self, token: &[u8]) -> bool {
         token.len() >= MIN_TOKEN_BYTES && bool::from(Self::compute(token).0.as_bytes().ct_eq(self.0.as_bytes()))
     }

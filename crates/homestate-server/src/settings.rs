@@ -1,6 +1,6 @@
 //! The operator's fleet-wide settings. They are records of the cluster map, which every node holds.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use homestate_consensus::{Clock, ClusterChange, ClusterMap, CommandId, Consensus, NodeStatus, SettingsDigest};
 use homestate_core::{escrow::Directive, system};
@@ -8,10 +8,8 @@ use tokio::sync::watch;
 
 use crate::{Node, NodeError, NodeResult};
 
-const DIRECTIVE_RECORD: &str = "directive";
-const OUTBOX_PAUSED_RECORD: &str = "outbox_paused";
-/// The records that a backup holds. The others describe the nodes, or are credentials.
-pub(crate) const BACKED_UP_RECORDS: [&str; 2] = [DIRECTIVE_RECORD, OUTBOX_PAUSED_RECORD];
+pub(crate) const DIRECTIVE_RECORD: &str = "directive";
+pub(crate) const OUTBOX_PAUSED_RECORD: &str = "outbox_paused";
 /// Below the timeout of a client's attempt, so that the client has time for a node that reaches the metadata group.
 const MAP_READ_TIMEOUT: Duration = Duration::from_secs(4);
 const PROPAGATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -48,31 +46,6 @@ impl Settings {
         self.enforce_setting(command, DIRECTIVE_RECORD, &Directive { generation, is_escrow_revoked }).await
     }
 
-    /// Makes this cluster's directive supersede that in a backup's `records`, whose clock may have been ahead.
-    pub async fn raise_directive_generation(&self, records: &BTreeMap<String, Vec<u8>>) -> NodeResult<()> {
-        let map = self.read_cluster_map().await?;
-        let (Some(own), Some(stored)) = (map.records.get(DIRECTIVE_RECORD), records.get(DIRECTIVE_RECORD)) else {
-            return Ok(());
-        };
-        let (own, stored): (Directive, Directive) = (system::decode_value(own)?, system::decode_value(stored)?);
-        if own == stored || own.generation > stored.generation {
-            return Ok(());
-        }
-        let change = build_record_change(DIRECTIVE_RECORD, &Directive { generation: stored.generation + 1, ..own })?;
-        let condition = CommandId { id: rand::random(), map_version: map.version };
-        self.change_cluster(ClusterChange::Command(condition, change.into())).await
-    }
-
-    /// Sets a pause in a backup's `records` as a command, so that a shard restore can order it with a later resumption.
-    pub async fn restore_outbox_pause(&self, records: &BTreeMap<String, Vec<u8>>) -> NodeResult<()> {
-        let is_paused = records.get(OUTBOX_PAUSED_RECORD).map(|value| system::decode_value(value)).transpose()?;
-        let map = self.read_cluster_map().await?;
-        if is_paused != Some(true) || map.records.contains_key(OUTBOX_PAUSED_RECORD) {
-            return Ok(());
-        }
-        self.set_setting_unless_changed(map.version, OUTBOX_PAUSED_RECORD, &true).await
-    }
-
     pub fn is_outbox_paused_by_operator(&self) -> bool {
         self.get_setting(OUTBOX_PAUSED_RECORD).unwrap_or(false)
     }
@@ -97,12 +70,7 @@ impl Settings {
         key: &str,
         value: &impl system::SystemValue,
     ) -> NodeResult<()> {
-        self.set_record_unless_changed(map_version, key, system::encode_value(value)?.into()).await
-    }
-
-    pub async fn set_record_unless_changed(&self, map_version: u64, key: &str, value: Vec<u8>) -> NodeResult<()> {
-        let condition = CommandId { id: rand::random(), map_version };
-        let change = ClusterChange::SetRecord { key: key.to_owned(), value: Some(value) };
+        let (condition, change) = (CommandId { id: rand::random(), map_version }, build_record_change(key, value)?);
         match self.change_cluster(ClusterChange::Command(condition, change.into())).await {
             Err(NodeError::Conflict(_)) => self.change_cluster(ClusterChange::Read).await,
             result => result,
@@ -156,7 +124,7 @@ impl Settings {
     }
 }
 
-fn build_record_change(key: &str, value: &impl system::SystemValue) -> NodeResult<ClusterChange> {
+pub(crate) fn build_record_change(key: &str, value: &impl system::SystemValue) -> NodeResult<ClusterChange> {
     Ok(ClusterChange::SetRecord { key: key.to_owned(), value: Some(system::encode_value(value)?.into()) })
 }
 

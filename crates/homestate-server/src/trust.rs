@@ -1,14 +1,15 @@
 //! Whom a node trusts: the API tokens, the issuer of device certificates, and the other nodes.
 //!
 //! A node starts with the values in its `credentials_directory`. Once the operator has replaced one, the cluster map
-//! is its only source, so all nodes change together and without a restart.
+//! is its only source, so all nodes change together and without a restart. The map also lists what was replaced, so that
+//! a restore can refuse it.
 
 use std::sync::Arc;
 
 use base64::{Engine, prelude::BASE64_STANDARD};
-use homestate_consensus::{CommandId, Consensus};
-use homestate_core::system::SystemValue;
-use homestate_net::{Acceptor, Credentials, DeviceIssuer, ExpiryClock};
+use homestate_consensus::{ClusterChange, ClusterMap, CommandId, Consensus};
+use homestate_core::system::{self, SystemValue};
+use homestate_net::{Acceptor, Credentials, DeviceIssuer, ExpiryClock, TrustRoot};
 use parking_lot::Mutex;
 use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
@@ -21,6 +22,33 @@ use crate::{
 };
 
 const DEVICE_ISSUER_RECORD: &str = "device_issuer";
+/// Followed by the hash of a revoked token, or by the fingerprint of a replaced issuer. The record is empty.
+pub(crate) const RETIRED_CREDENTIAL_PREFIX: &str = "retired/";
+
+pub(crate) fn format_retired_key(credential_id: &str) -> String {
+    format!("{RETIRED_CREDENTIAL_PREFIX}{credential_id}")
+}
+
+pub(crate) fn compute_fingerprint(trust_root: &TrustRoot) -> String {
+    BASE64_STANDARD.encode(digest(&SHA256, &postcard::to_stdvec(trust_root).expect("a trust root is serializable")))
+}
+
+/// Returns `None` until the operator has set an issuer.
+pub(crate) fn find_issuer_fingerprint(map: &ClusterMap) -> Option<String> {
+    let IssuerRecord(issuer) = system::decode_value(map.records.get(DEVICE_ISSUER_RECORD)?).ok()?;
+    Some(compute_fingerprint(issuer.trust_root()))
+}
+
+/// Returns the change that sets the credential `key` to `value`, and retires the credentials `replaced_ids`.
+fn build_credential_change<'a>(
+    key: &str,
+    value: &impl SystemValue,
+    replaced_ids: impl Iterator<Item = &'a str>,
+) -> NodeResult<ClusterChange> {
+    let mut records = vec![(key.to_owned(), Some(system::encode_value(value)?.into()))];
+    records.extend(replaced_ids.map(|id| (format_retired_key(id), Some(Vec::new()))));
+    Ok(ClusterChange::SetRecords(records))
+}
 
 #[derive(Serialize, Deserialize)]
 struct IssuerRecord(DeviceIssuer);
@@ -45,8 +73,7 @@ pub(crate) struct DeviceTrust {
 impl DeviceTrust {
     /// Identifies the issuer to other nodes.
     pub fn compute_fingerprint(&self) -> String {
-        let trust_root = postcard::to_stdvec(self.issuer.trust_root()).expect("a trust root is serializable");
-        BASE64_STANDARD.encode(digest(&SHA256, &trust_root))
+        compute_fingerprint(self.issuer.trust_root())
     }
 
     /// Whether a relaying node with the issuer `fingerprint` may authenticate a device. Until the first replacement,
@@ -107,7 +134,11 @@ impl Trust {
 
     pub async fn set_device_issuer(&self, command: CommandId, issuer: DeviceIssuer) -> NodeResult<()> {
         issuer.validate(&self.secrets.credentials.trust_root).map_err(NodeError::from_invalid_input)?;
-        self.settings.enforce_setting(command, DEVICE_ISSUER_RECORD, &IssuerRecord(issuer)).await
+        let (current, fingerprint) =
+            (self.get_device_trust().compute_fingerprint(), compute_fingerprint(issuer.trust_root()));
+        let replaced = (current != fingerprint).then_some(current.as_str());
+        let change = build_credential_change(DEVICE_ISSUER_RECORD, &IssuerRecord(issuer), replaced.into_iter())?;
+        self.settings.commit_change(ClusterChange::Command(command, change.into()), true).await
     }
 
     pub fn list_token_hashes(&self, api: Api) -> Vec<TokenHash> {
@@ -120,7 +151,30 @@ impl Trust {
     }
 
     pub async fn set_token_hashes(&self, command: CommandId, api: Api, hashes: Vec<TokenHash>) -> NodeResult<()> {
-        self.settings.enforce_setting(command, api.get_token_file(), &TokensRecord(hashes)).await
+        let change = self.build_token_change(api, hashes)?;
+        self.settings.commit_change(ClusterChange::Command(command, change.into()), true).await
+    }
+
+    /// Returns the change after which `api` accepts exactly `hashes`. It must be a command on this node's map.
+    pub fn build_token_change(&self, api: Api, hashes: Vec<TokenHash>) -> NodeResult<ClusterChange> {
+        let mut revoked = self.list_token_hashes(api);
+        revoked.retain(|hash| !hashes.contains(hash));
+        build_credential_change(api.get_token_file(), &TokensRecord(hashes), revoked.iter().map(TokenHash::as_str))
+    }
+
+    /// Puts this node's tokens and issuer into the cluster map where that has none, so no other node's files decide.
+    pub async fn pin_credentials(&self) -> NodeResult<()> {
+        let encode_tokens =
+            |api: Api| (api.get_token_file(), system::encode_value(&TokensRecord(self.list_token_hashes(api))));
+        let issuer =
+            (DEVICE_ISSUER_RECORD, system::encode_value(&IssuerRecord(self.get_device_trust().issuer.clone())));
+        for (key, value) in [encode_tokens(Api::Admin), encode_tokens(Api::Service), issuer] {
+            if !self.consensus.get_cluster_map().records.contains_key(key) {
+                let change = ClusterChange::InsertRecord { key: key.to_owned(), value: value?.into() };
+                self.settings.change_cluster(change).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Whether `node` is in this node's map, and is not revoked.

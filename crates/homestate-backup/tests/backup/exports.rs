@@ -20,6 +20,11 @@ impl Node {
         self.expected.iter_items().filter(|item| !item.is_absent() && !is_system_key(&item.key)).collect()
     }
 
+    fn build_export_context(&self, current_log: CurrentLog) -> ExportContext {
+        let highest_generation = self.storage.get_shard_status(HOUSEHOLD.shard).highest_generation;
+        ExportContext { current_log, highest_generation, archive: Some(self.repository.clone()) }
+    }
+
     pub async fn export_items(&self, time_ms: u64) -> Result<Vec<Item>> {
         let current_log = CurrentLog::from_storage(&self.storage, HOUSEHOLD);
         export_household(
@@ -27,7 +32,7 @@ impl Node {
             HOUSEHOLD,
             None,
             time_ms,
-            current_log,
+            self.build_export_context(current_log),
             self.get_spool_directory(),
             |_| async { None },
         )
@@ -202,7 +207,7 @@ async fn replay_without_disk_space_reads_the_segments_again() {
         HOUSEHOLD,
         None,
         read_clock_ms(),
-        CurrentLog::Absent,
+        node.build_export_context(CurrentLog::Absent),
         &spool_directory,
         |_| async { None },
     )

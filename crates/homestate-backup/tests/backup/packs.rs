@@ -237,3 +237,53 @@ async fn a_pack_that_is_mostly_superseded_is_reclaimed() {
     assert!(shard.count_data_bytes() < 220_000, "{} bytes", shard.count_data_bytes());
     shard.check_restore(&[]).await;
 }
+
+/// Keeps the size and the modification time, as a failing medium does.
+fn flip_bit(path: &PathBuf, offset: usize) {
+    let (modified_at, mut content) = (path.metadata().unwrap().modified().unwrap(), fs::read(path).unwrap());
+    content[offset] ^= 1;
+    fs::write(path, content).unwrap();
+    fs::File::options().write(true).open(path).unwrap().set_modified(modified_at).unwrap();
+}
+
+#[tokio::test]
+async fn next_backup_of_a_small_shard_replaces_a_pack_or_an_index_with_a_flipped_bit() {
+    for directory_name in ["data", "indexes"] {
+        let mut shard = Shard::create(1_200, 200);
+        shard.node.back_up().await;
+        flip_bit(&shard.list_objects(directory_name)[0], 1_000);
+        shard.node.back_up().await;
+        shard.check_restore(&[]).await;
+    }
+}
+
+#[tokio::test]
+async fn prune_leaves_no_large_shard_with_only_backups_that_share_a_damaged_pack() {
+    for keep_count in [1, 2, 4] {
+        let mut shard = Shard::create(48, 200_000);
+        for index in 0..2 * keep_count + 1 {
+            if index == keep_count + 1 {
+                flip_bit(&shard.list_objects("data")[0], 1_000);
+            }
+            shard.node.back_up().await;
+            shard.node.prune_backups(keep_count).await;
+        }
+        shard.check_restore(&[]).await;
+    }
+}
+
+#[tokio::test]
+async fn prune_to_fewer_backups_reads_the_packs_that_no_kept_backup_has_read() {
+    let mut shard = Shard::create(48, 200_000);
+    for _ in 0..4 {
+        shard.node.back_up().await;
+    }
+    flip_bit(&shard.list_objects("data")[0], 1_000);
+    assert!(shard.node.back_up().await.1 < 10_000, "a backup between two scrubs reads and replaces no pack");
+    let result = prune_backups(&shard.node.repository, shard.node.cluster, 1, BackupId::MAX).await;
+    assert!(matches!(result, Err(BackupError::Damaged { .. })), "{result:?}");
+    assert_eq!(shard.node.repository.list_backup_ids().await.unwrap().len(), 5);
+    shard.node.back_up().await;
+    shard.node.prune_backups(1).await;
+    shard.check_restore(&[]).await;
+}

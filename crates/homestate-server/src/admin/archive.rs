@@ -21,7 +21,7 @@ use crate::{
         ArchivePhase, NodeArchive, abandon_effects, complete_lineage, confirm_register, decode_lineage_id,
         end_outdated_session, get_cluster_archive, get_running_archive, has_lineage_record, has_sealed_directory,
         insert_lineage_record, is_same_location, may_lack_enrollments, open_repository, read_archive_setting,
-        record_webhook_secrets, set_sealed_directory, watch_location,
+        record_unswept_shards, record_webhook_secrets, set_sealed_directory, watch_location,
     },
     http::JsonBody,
 };
@@ -162,9 +162,12 @@ pub async fn abandon_shard_effects(
 
 pub async fn complete_abandonment(
     State(node): State<Arc<Node>>,
-    JsonBody(lineage): JsonBody<NewLineage>,
+    JsonBody(CompleteAbandonment { id, stalled_shards, .. }): JsonBody<CompleteAbandonment>,
 ) -> NodeResult<Json<Done>> {
-    complete_lineage(&node, Some(lineage.id)).await.map(|()| Json(Done {}))
+    if decode_lineage_id(&node, &node.consensus.get_cluster_map().records) == id {
+        record_unswept_shards(&node, &stalled_shards).await?;
+    }
+    complete_lineage(&node, Some(id)).await.map(|()| Json(Done {}))
 }
 
 pub async fn put_sealed_directory(
@@ -173,6 +176,10 @@ pub async fn put_sealed_directory(
     JsonBody(sealed): JsonBody<SealedDirectory>,
 ) -> NodeResult<Json<Done>> {
     set_sealed_directory(&node, command, &sealed).await.map(|()| Json(Done {}))
+}
+
+pub async fn archive_settings(State(node): State<Arc<Node>>) -> NodeResult<Json<Done>> {
+    node.archive_setting_change(async { Ok(()) }).await.map(|()| Json(Done {}))
 }
 
 /// Activates the archive of `plan` if every shard is uploaded. Otherwise the missing ones upload themselves.

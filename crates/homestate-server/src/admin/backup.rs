@@ -125,7 +125,7 @@ pub async fn complete_backup(
     let watched_location = Some(plan.location.clone());
     let task = async move {
         let (node, repository) = (task_node, open_repository(&plan.location).await?);
-        let (cluster, (version, state)) = (get_cluster_id(&node).await?, encode_cluster_state(&node)?);
+        let (cluster, (version, state)) = (get_cluster_id(&node).await?, encode_cluster_state(&node).await?);
         repository.write_cluster_state(cluster, version, state.clone()).await?;
         let summary = repository.complete_backup(cluster, plan.backup, plan.shard_count, state).await?;
         let BackupSummary { household_count, missed_shards, damaged_households: mut skipped_households, .. } = summary;

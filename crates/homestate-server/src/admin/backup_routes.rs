@@ -34,10 +34,12 @@ pub(super) fn build_backup_routes() -> Routes {
             "Begin a new lineage without the archive. Then abandon each shard's effects, and complete it.")
         .add::<NewLineage, BackupProgress, _>(Method::POST, "/shards/{shard}/abandon", abandon_shard_effects,
             "End the shard's pending webhooks as `unknown`. Repeat until `done`.")
-        .add::<NewLineage, Done, _>(Method::POST, "/archive/abandon/complete", complete_abandonment,
+        .add::<CompleteAbandonment, Done, _>(Method::POST, "/archive/abandon/complete", complete_abandonment,
             "Let the outbox resume in the new lineage, once its webhook secrets are new.")
         .add::<SealedDirectory, Done, _>(Method::PUT, "/archive/sealed-directory", put_sealed_directory,
             "Replace the encrypted cluster directory that backups hold.")
+        .add::<(), Done, _>(Method::PUT, "/archive/settings", archive_settings,
+            "Succeed once the archive, if there is one, has the current settings and the encrypted cluster directory.")
         .add::<CheckRestore, BackupProgress, _>(Method::POST, "/shards/{shard}/check-restore", check_shard_restore,
             "Fail if the shard serves households, and a restore would find a gap in it. Repeat until `done`.")
         .add::<StartRestore, BackupPlan, _>(Method::POST, "/restores/start", start_restore,

@@ -41,6 +41,19 @@ pub struct NewLineage {
     pub service_token_hash: TokenHash,
 }
 
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CompleteAbandonment {
+    /// As in [`NewLineage`].
+    pub id: u64,
+    /// As in [`NewLineage`]. It is ignored.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub service_token_hash: Option<TokenHash>,
+    /// The shards whose effects were not abandoned. Each sends no webhook until its next leader has done that.
+    #[serde(default)]
+    pub stalled_shards: Vec<u32>,
+}
+
 /// The operator's cluster directory, encrypted with its recovery key. Each backup holds the last one.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
@@ -185,6 +198,9 @@ pub struct RecoverShard {
     /// Without a location or an archive, the surviving replica alone may be used.
     #[serde(default)]
     pub replica_only: bool,
+    /// Of the cluster directory's token. Without an archive, a recreated metadata group accepts no other one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub provisioning_token_hash: Option<TokenHash>,
     /// That of the cluster directory, if it is not the first.
     #[serde(default)]
     pub lineage_id: Option<u64>,

@@ -246,7 +246,8 @@ pub async fn set_leader_zones(
     Extension(command): Extension<CommandId>,
     JsonBody(LeaderZones { zones }): JsonBody<LeaderZones>,
 ) -> NodeResult<Json<Done>> {
-    change_nodes(&node, command, ClusterChange::SetLeaderZones(zones)).await
+    let change = change_nodes(&node, command, ClusterChange::SetLeaderZones(zones));
+    node.archive_setting_change(async { change.await.map(drop) }).await.map(|()| Json(Done {}))
 }
 
 pub async fn set_tokens(
@@ -258,10 +259,7 @@ pub async fn set_tokens(
     if !(1..=MAX_TOKEN_COUNT).contains(&hashes.len()) {
         return Err(NodeError::from_invalid_input(format!("`hashes` must have 1 to {MAX_TOKEN_COUNT} elements")));
     }
-    let change = node.trust.set_token_hashes(command, api, hashes);
-    // A restore takes the other tokens from the cluster directory.
-    if api == Api::Provisioning { node.archive_setting_change(change).await } else { change.await }
-        .map(|()| Json(Done {}))
+    node.archive_setting_change(node.trust.set_token_hashes(command, api, hashes)).await.map(|()| Json(Done {}))
 }
 
 pub async fn set_device_issuer(
@@ -269,5 +267,5 @@ pub async fn set_device_issuer(
     Extension(command): Extension<CommandId>,
     JsonBody(NewDeviceIssuer { issuer }): JsonBody<NewDeviceIssuer>,
 ) -> NodeResult<Json<Done>> {
-    node.trust.set_device_issuer(command, issuer).await.map(|()| Json(Done {}))
+    node.archive_setting_change(node.trust.set_device_issuer(command, issuer)).await.map(|()| Json(Done {}))
 }

@@ -12,7 +12,7 @@ use axum::{
 use base64::{Engine, engine::general_purpose::STANDARD};
 use futures::stream;
 use homestate_api::MAX_PAGE_VALUE_BYTES;
-use homestate_backup::{CurrentLog, ErasureRecords, ExportedItems};
+use homestate_backup::{CurrentLog, ErasureRecords, ExportContext, ExportedItems};
 use homestate_core::{Error, HouseholdId, item::Item, view::ItemView};
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -20,7 +20,7 @@ use serde::Serialize;
 use super::backup_types::*;
 use crate::{
     Node, NodeError, NodeResult,
-    archive::{get_first_lineage_id, open_repository, watch_location},
+    archive::{get_first_lineage_id, get_running_archive, open_repository, watch_location},
     http::JsonBody,
 };
 
@@ -59,13 +59,21 @@ pub async fn export_household(
             current_log = CurrentLog::Ahead;
         }
         let _ = tokio::time::timeout(EXPORT_FLUSH_TIMEOUT, node.wait_until_archived(household, head)).await;
+        let archive = match get_running_archive(node) {
+            _ if head > 0 || node.storage.is_deletion_unarchived(household) => None,
+            Some(setting) => Some(open_repository(&setting.location).await?),
+            // A cluster that awaits its restore, or a drill, knows no later location.
+            None if is_archive && (node.get_archive_setting().is_none() || node.is_drill()) => Some(repository.clone()),
+            None => None,
+        };
+        let highest_generation = node.storage.get_shard_status(household.shard).highest_generation;
         let open_location = |location: String| async move { open_repository(&location).await.ok() };
         let mut items = homestate_backup::export_household(
             &repository,
             household,
             body.scope.as_deref(),
             body.time_ms,
-            current_log,
+            ExportContext { current_log, highest_generation, archive },
             &node.config.data_directory,
             open_location,
         )

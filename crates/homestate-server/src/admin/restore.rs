@@ -30,10 +30,11 @@ use crate::{
     Node, NodeError, NodeResult,
     archive::{
         ArchivePhase, ArchiveSetting, ClusterState, LEASE_DURATION, NodeArchive, NodeShard, PING_TIMEOUT,
-        clear_awaited_restore, complete_lineage, end_outdated_session, get_cluster_archive, get_cluster_id,
-        get_first_lineage_id, inherit_records, open_repository, open_responsive_repository, read_archive_setting,
-        succeed_cluster, watch_location,
+        check_no_retired_credential, clear_awaited_restore, complete_lineage, end_outdated_session,
+        get_cluster_archive, get_cluster_id, get_first_lineage_id, inherit_settings, open_repository,
+        open_responsive_repository, read_archive_setting, succeed_cluster, watch_location,
     },
+    credentials::Api,
     http::JsonBody,
 };
 
@@ -72,7 +73,7 @@ pub async fn start_restore(
         node.consensus.change_cluster(change).await?;
     }
     if archive.is_some() || is_passive {
-        inherit_records(&node, &records).await?;
+        inherit_settings(&node, &records, archive).await?;
     }
     tracing::warn!(backup = summary.id, ?household, "the operator started a restore");
     Ok(Json(BackupPlan {
@@ -122,6 +123,8 @@ async fn begin_whole_restore(
         ));
     }
     archive.check_ownership(cluster_id).await?;
+    // The new lineage replaces the service token.
+    check_no_retired_credential(node, records, &[Api::Admin])?;
     succeed_cluster(node, records).await?;
     procedures::begin_lineage_restore(&host, archive_location, lineage).await.map(Some)
 }
@@ -145,6 +148,7 @@ async fn claim_location(
         ))
     })?;
     if record.cluster_id != cluster_id {
+        check_no_retired_credential(node, records, &[Api::Admin, Api::Service, Api::Provisioning])?;
         // The ping only guards against an operator's error.
         if !request.take_over && source.ping_cluster(record.cluster_id, PING_TIMEOUT).await? {
             return Err(NodeError::Conflict(
@@ -197,8 +201,10 @@ pub async fn check_shard_restore(
     let watched_location = Some(body.location.clone());
     let task = async move {
         let node = &task_node;
-        if node.check_serving(shard).is_ok() && !list_user_households(node, shard).is_empty() {
-            if body.drill && !node.is_drill() {
+        // A drill keeps the shards that it has restored, while the archive advances.
+        let is_repeated_drill = body.drill && node.is_drill();
+        if node.check_serving(shard).is_ok() && !list_user_households(node, shard).is_empty() && !is_repeated_drill {
+            if body.drill {
                 return Err(NodeError::Conflict(
                     "a drill needs an empty cluster, and this one has households".to_owned(),
                 ));
@@ -246,7 +252,7 @@ pub async fn restore_shard(
                     homestate_backup::restore_household(&repository, &target, household, kind, options).await?;
                 record_losses(&node, shard, Some(household), &report).await.map(|()| report)?
             }
-            (None, setting) if setting.is_some() || plan.is_passive => {
+            (None, setting) if setting.is_some() || plan.is_passive && !is_restored_by_drill(&node, shard) => {
                 let phase = if setting.is_some() { ArchivePhase::Restoring } else { ArchivePhase::RestoringDrill };
                 if plan.is_passive && read_archive_setting(&node).await.is_none_or(|setting| setting.phase != phase) {
                     return Err(NodeError::Conflict("the restore has ended; start again".to_owned()));
@@ -265,6 +271,11 @@ pub async fn restore_shard(
         Ok(report.into())
     };
     node.backup_tasks.poll_progress(name, watch_location(watched_location, task)).await
+}
+
+fn is_restored_by_drill(node: &Node, shard: ShardId) -> bool {
+    let status = node.storage.get_shard_status(shard);
+    node.is_drill() && status.phase == ShardPhase::Serving && status.generation.0 > 0
 }
 
 fn format_restore_prefix(household: Option<HouseholdId>) -> String {

@@ -12,7 +12,6 @@ use homestate_backup::{
     restore_from_replica,
 };
 use homestate_consensus::{ClusterChange, ShardId};
-use homestate_core::system;
 use homestate_storage::{ShardChange, ShardPhase};
 
 use super::{
@@ -25,8 +24,8 @@ use super::{
 use crate::{
     Node, NodeError, NodeResult,
     archive::{
-        ArchiveSetting, ClusterState, NodeArchive, NodeShard, decode_lineage_id, get_cluster_id, get_running_archive,
-        join_lineage, open_repository, open_responsive_repository, recover_cluster_id, recover_settings,
+        ArchiveSetting, NodeArchive, NodeShard, decode_lineage_id, get_cluster_id, get_running_archive, join_lineage,
+        open_repository, open_responsive_repository, read_stored_state, recover_cluster_id, recover_settings,
         watch_location,
     },
     http::JsonBody,
@@ -152,16 +151,13 @@ async fn adopt_missed_archive(
     let (register, mut cluster) = (repository.read_register().await?, host.read_cluster().await?);
     repository.check_ownership(cluster.cluster_id).await?;
     let lineage_id = body.lineage_id.unwrap_or(cluster.lineage_id);
-    let state = repository.read_cluster_state().await.ok().flatten();
-    let state = state.map(|(_, state)| system::decode_value::<ClusterState>(&state)).transpose()?;
+    let state = read_stored_state(&repository, body.allow_gaps).await?.map(|(_, state)| state);
     let last_id = cluster.setting.as_ref().map(|setting| setting.id);
     let missed = register.get_current().filter(|record| {
         (record.cluster_id, record.lineage_id) == (cluster.cluster_id, lineage_id) && Some(record.archive_id) > last_id
     });
     match missed {
         Some(record) if record.home == register.home => {
-            // A shard that serves would otherwise overwrite the archive's settings with those of the surviving map.
-            recover_settings(node, &repository, body.allow_gaps).await?;
             if cluster.lineage_id != lineage_id {
                 join_lineage(node, lineage_id, &state.map(|state| state.records).unwrap_or_default()).await?;
                 cluster = host.read_cluster().await?;
@@ -182,6 +178,11 @@ async fn adopt_missed_archive(
     }
 }
 
+async fn recover_map(node: &Node, archive: Option<&ArchiveSetting>, body: &RecoverShard) -> NodeResult<()> {
+    let RecoverShard { location, provisioning_token_hash, allow_gaps, .. } = body;
+    recover_settings(node, archive, location.as_ref(), provisioning_token_hash.as_ref(), *allow_gaps).await
+}
+
 /// Does for the cluster map what [`recover_shard`] does, if the metadata group was the only one to be recreated.
 pub async fn recover_metadata(
     State(node): State<Arc<Node>>,
@@ -192,13 +193,12 @@ pub async fn recover_metadata(
     let task = async move {
         let node = &task_node;
         let archive = reconcile_archive(node, &body).await?;
-        let Some(location) = archive.as_ref().map(|archive| &archive.location).or(body.location.as_ref()) else {
-            return Ok(BackupProgress::default());
-        };
         let recovery = async {
-            let repository = open_repository(location).await?;
-            let gap = check_recovery_location(node, &repository, body.allow_gaps).await?;
-            recover_settings(node, &repository, body.allow_gaps).await.map(|()| gap)
+            let mut gap = None;
+            if let Some(location) = archive.as_ref().map(|archive| &archive.location).or(body.location.as_ref()) {
+                gap = check_recovery_location(node, &open_repository(location).await?, body.allow_gaps).await?;
+            }
+            recover_map(node, archive.as_ref(), &body).await.map(|()| gap)
         };
         let gap = watch_archive(node, archive.as_ref(), recovery).await?;
         Ok(BackupProgress { gaps: Vec::from_iter(gap), ..BackupProgress::default() })
@@ -256,9 +256,7 @@ pub async fn recover_shard(
         let report =
             recover_households(node, &target, shard, location.map(|location| (location, kind)), options).await?;
         let resumption = async {
-            if let Some(location) = archive.as_ref().map(|archive| &archive.location).or(location) {
-                recover_settings(node, &open_repository(location).await?, body.allow_gaps).await?;
-            }
+            recover_map(node, archive.as_ref(), &body).await?;
             resume_shard(node, &target, shard, archive.as_ref()).await
         };
         watch_archive(node, archive.as_ref(), resumption).await?;

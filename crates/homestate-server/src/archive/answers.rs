@@ -11,8 +11,8 @@ use homestate_core::{HouseholdId, restore::ArchiveProgress};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::{
-    ArchivePhase, is_shard_archived,
-    setting::{get_archive_phase, get_running_archive, write_commanded_settings},
+    ArchivePhase, encode_cluster_state, is_shard_archived, open_repository,
+    setting::{get_archive_phase, get_cluster_id, get_running_archive},
 };
 use crate::{Node, NodeError, NodeResult};
 
@@ -69,14 +69,28 @@ impl Node {
         change.await?;
         let write = async {
             while let Some(setting) = get_running_archive(self) {
-                match write_commanded_settings(self, &setting).await {
+                let state = match encode_cluster_state(self).await {
+                    // Only the operator can end that.
+                    Err(NodeError::Conflict(cause)) => {
+                        return Err(NodeError::Conflict(format!(
+                            "the change applies, but the archive lacks it: {cause}"
+                        )));
+                    }
+                    state => state,
+                };
+                let write = async {
+                    let ((version, state), repository) = (state?, open_repository(&setting.location).await?);
+                    NodeResult::Ok(repository.write_cluster_state(get_cluster_id(self).await?, version, state).await?)
+                };
+                match write.await {
                     Ok(()) if setting.phase.allows_confirmation() => break,
                     _ => sleep(SETTING_RETRY_INTERVAL).await,
                 }
             }
+            Ok(())
         };
         let deadline = command_deadline.min(Instant::now() + ANSWER_TIMEOUT);
-        timeout_at(deadline, write).await.map_err(|_| build_unarchived_error())?;
+        timeout_at(deadline, write).await.map_err(|_| build_unarchived_error())??;
         check_not_replaced(self).map_err(|_| RegisterRefusal::Replaced.into())
     }
 }

@@ -25,8 +25,8 @@ use super::{
     open_repository,
     setting::{
         decode_cluster_archive, get_cluster_archive, get_cluster_id, read_map_for_command, update_archive_setting,
-        write_archive_summary,
     },
+    write_archive_summary,
 };
 use crate::{Node, NodeError, NodeResult, admin::NewLineage};
 

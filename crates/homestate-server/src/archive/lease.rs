@@ -55,7 +55,9 @@ pub(super) struct Leases {
 impl Node {
     /// Reports whether the shard of `household` needs no lease, or has one for the time of the call.
     pub(crate) async fn acquire_archive_lease(&self, household: HouseholdId) -> bool {
-        if !get_archive_phase(self).is_none_or(ArchivePhase::allows_confirmation) {
+        if !get_archive_phase(self).is_none_or(ArchivePhase::allows_confirmation)
+            || self.has_unswept_effects(household.shard)
+        {
             return false;
         }
         let (leases, shard, requested_at) = (&self.archive.leases, household.shard, Instant::now());

@@ -19,8 +19,13 @@ use homestate_core::{
 use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 
-use super::setting::{OUTBOX_PAUSED_RECORD, decode_archive_setting, decode_record, read_map_for_command};
-use crate::{Node, NodeError, NodeResult, admin::NewLineage, credentials::SERVICE_TOKEN_FILE, trust::TokensRecord};
+use super::setting::{decode_archive_setting, decode_record, read_map_for_command};
+use crate::{
+    Node, NodeError, NodeResult,
+    admin::NewLineage,
+    credentials::Api,
+    settings::{OUTBOX_PAUSED_RECORD, build_record_change},
+};
 
 /// A cluster without it has its first lineage, and may have an archive without a register.
 pub(super) const LINEAGE_RECORD: &str = "archive_lineage";
@@ -36,7 +41,7 @@ fn hash_secret(secret: &str) -> SecretHash {
 
 /// Of every webhook secret that the lineage has had.
 #[derive(Default, Serialize, Deserialize)]
-struct SecretHashes(BTreeSet<SecretHash>);
+pub(super) struct SecretHashes(pub BTreeSet<SecretHash>);
 
 impl SystemValue for SecretHashes {}
 
@@ -76,7 +81,17 @@ fn list_secret_hashes(records: &BTreeMap<String, Vec<u8>>) -> BTreeSet<SecretHas
     hashes
 }
 
+/// The cluster map has this record from a waiver during which `shard` had no leader, until its webhooks are ended.
+fn format_unswept_key(shard: ShardId) -> String {
+    format!("unswept_effects/{shard}")
+}
+
 impl Node {
+    /// Reports whether `shard` may have webhooks of an earlier lineage. It then sends none.
+    pub(super) fn has_unswept_effects(&self, shard: ShardId) -> bool {
+        self.consensus.with_cluster_map(|map| map.records.contains_key(&format_unswept_key(shard)))
+    }
+
     /// Fails in a drill, and while a target would accept the webhooks of a cluster of an earlier lineage.
     pub(crate) async fn check_outbox_resumable(&self) -> NodeResult<()> {
         if self.is_drill() {
@@ -156,16 +171,35 @@ pub(super) async fn begin_lineage(
         has_unswept_effects: true,
         retired_secrets: SecretHashes(retired_secrets),
     };
-    for (key, value) in [
-        (OUTBOX_PAUSED_RECORD, system::encode_value(&true)?),
-        (SERVICE_TOKEN_FILE, system::encode_value(&TokensRecord(vec![service_token_hash.clone()]))?),
-        (LINEAGE_RECORD, system::encode_value(&lineage)?),
+    for change in [
+        build_record_change(OUTBOX_PAUSED_RECORD, &true)?,
+        node.trust.build_token_change(Api::Service, vec![service_token_hash.clone()])?,
+        build_record_change(LINEAGE_RECORD, &lineage)?,
     ] {
         let condition = CommandId { id: rand::random(), map_version: map.version };
-        let change = ClusterChange::SetRecord { key: key.to_owned(), value: Some(value.into()) };
         node.settings.change_cluster(ClusterChange::Command(condition, change.into())).await?;
     }
     tracing::warn!(lineage = format!("{id:016x}"), abandoned_archive_id, "began a new lineage");
+    Ok(())
+}
+
+/// Makes each of `shards` end its pending webhooks once it has a leader again.
+pub(crate) async fn record_unswept_shards(node: &Node, shards: &[ShardId]) -> NodeResult<()> {
+    let shard_count = node.consensus.get_cluster_map().shard_count;
+    let shards = shards.iter().filter(|shard| **shard < shard_count);
+    let records = Vec::from_iter(shards.map(|shard| (format_unswept_key(*shard), Some(Vec::new()))));
+    if records.is_empty() { Ok(()) } else { node.settings.change_cluster(ClusterChange::SetRecords(records)).await }
+}
+
+/// At the leader of `shard`: ends its pending webhooks if a waiver has missed it. A restore of the shard does the same.
+pub(super) async fn sweep_shard(node: &Arc<Node>, shard: ShardId) -> NodeResult<()> {
+    if !node.has_unswept_effects(shard) {
+        return Ok(());
+    }
+    // This node's map may precede another leader's sweep.
+    node.settings.read_cluster_map().await?;
+    abandon_effects(node, shard, || node.has_unswept_effects(shard)).await?;
+    node.consensus.change_cluster(ClusterChange::SetRecord { key: format_unswept_key(shard), value: None }).await?;
     Ok(())
 }
 

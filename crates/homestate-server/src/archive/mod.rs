@@ -5,6 +5,7 @@
 
 mod answers;
 mod awaited_restore;
+mod cluster_state;
 mod commit_times;
 mod deactivation;
 mod host;
@@ -14,6 +15,7 @@ mod lineage;
 mod location;
 mod predecessor;
 mod setting;
+mod setting_versions;
 mod stop_marks;
 mod supervisor;
 mod writer;
@@ -46,19 +48,22 @@ pub(crate) use self::{
     awaited_restore::{
         announce_restore, cancel_awaited_restore, check_route_open, clear_awaited_restore, get_restore_marker_path,
     },
+    cluster_state::{
+        ClusterState, check_backup_residency, check_no_retired_credential, encode_cluster_state, inherit_settings,
+        read_stored_state, recover_settings, write_archive_summary,
+    },
     host::{NodeArchive, confirm_register},
     lease::{LEASE_DURATION, LeaseExpiry},
     led_shard::NodeShard,
     lineage::{
         abandon_effects, complete_lineage, decode_lineage_id, get_first_lineage_id, has_lineage_record,
-        insert_lineage_record, join_lineage, record_webhook_secrets,
+        insert_lineage_record, join_lineage, record_unswept_shards, record_webhook_secrets,
     },
     location::{is_same_location, open_repository, open_responsive_repository, watch_location},
     predecessor::succeed_cluster,
     setting::{
-        ClusterState, check_backup_residency, encode_cluster_state, get_cluster_archive, get_cluster_id,
-        get_running_archive, has_sealed_directory, inherit_records, may_lack_enrollments, read_archive_setting,
-        record_lost_enrollments, recover_cluster_id, recover_settings, set_sealed_directory, write_archive_summary,
+        get_cluster_archive, get_cluster_id, get_running_archive, has_sealed_directory, may_lack_enrollments,
+        read_archive_setting, record_lost_enrollments, recover_cluster_id, set_sealed_directory,
     },
     supervisor::{PING_TIMEOUT, end_outdated_session, supervise_archive},
 };
@@ -214,9 +219,12 @@ impl From<BackupError> for NodeError {
             NotFound(_) | UnknownHousehold(_) | TooEarly { .. } => Error::NotFound(error.to_string()).into(),
             Register(refusal) => refusal.into(),
             Interrupted { .. } => Self::from_unavailable(error),
-            ForeignCluster(_) | Fenced { .. } | MissingShard(_) | InexactTime { .. } => {
-                Self::Conflict(error.to_string())
-            }
+            ForeignCluster(_)
+            | Fenced { .. }
+            | MissingShard(_)
+            | InexactTime { .. }
+            | UnknownErasures(_)
+            | RecreatedHousehold(_) => Self::Conflict(error.to_string()),
             _ => Self::from_storage(error),
         }
     }

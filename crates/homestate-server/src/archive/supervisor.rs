@@ -14,12 +14,13 @@ use super::{
     ArchivePhase, ArchiveSetting, NodeShard,
     awaited_restore::replicate_restore_marker,
     deactivation::deactivate_idle_stores,
+    encode_cluster_state,
     host::{confirm_register, poll_register},
     is_shard_archived,
     lease::renew_leases,
-    lineage::{LINEAGE_RECORD, Lineage, abandon_effects},
+    lineage::{LINEAGE_RECORD, Lineage, abandon_effects, has_lineage_record, sweep_shard},
     list_unconfirmed_shards, open_repository,
-    setting::{encode_cluster_state, get_archive_phase, get_cluster_id},
+    setting::{get_archive_phase, get_cluster_id},
     stop_marks::write_pending_stop_marks,
     writer::run_writer,
 };
@@ -96,7 +97,7 @@ pub(crate) async fn supervise_archive(node: Arc<Node>) {
                 let _ = node.consensus.propose(shard, term, entry, Priority::Interactive).await;
                 node.archive.progress.send_replace(());
             }
-            match end_outdated_session(&node, shard).await {
+            match sweep_shard(&node, shard).await.and(end_outdated_session(&node, shard).await) {
                 Ok(()) => {
                     unarchived_shards.extend((starts_sessions && needs_first_backup(&node, shard)).then_some(shard))
                 }
@@ -110,7 +111,7 @@ pub(crate) async fn supervise_archive(node: Arc<Node>) {
         tokio::select! {
             result = maps.changed() => if result.is_err() { return },
             result = led_shards.changed() => if result.is_err() { return },
-            () = tokio::time::sleep(RETRY_INTERVAL), if setting.is_some() => {}
+            () = tokio::time::sleep(RETRY_INTERVAL), if setting.is_some() || has_lineage_record(&node) => {}
             () = node.archive.deletion_wait.notified(), if writer_setting.is_none() => {}
         }
     }
@@ -166,7 +167,7 @@ async fn archive_settings(node: Arc<Node>, location: String) {
         let is_running = get_archive_phase(&node).is_some_and(|phase| phase.is_archiving() && !phase.is_restoring());
         let (previous_state, node, location) = (stored_state.take(), &node, &location);
         let store = async move {
-            let (version, state) = encode_cluster_state(node)?;
+            let (version, state) = encode_cluster_state(node).await?;
             if previous_state.as_ref() != Some(&state) {
                 let cluster = get_cluster_id(node).await?;
                 let repository = repository.get_or_try_init(|| open_repository(location)).await?;

@@ -36,6 +36,6 @@ impl ClusterDirectory {
     }
 }
 
-fn write_record(directory: &Path, record: &ArchiveRecord) -> Result<()> {
+pub(super) fn write_record(directory: &Path, record: &ArchiveRecord) -> Result<()> {
     files::write_private_file(&directory.join(ARCHIVE_RECORD_FILE), serde_json::to_vec(record)?)
 }

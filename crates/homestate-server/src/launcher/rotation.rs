@@ -2,19 +2,22 @@
 //! after an interruption: the new secret is durable here before the cluster gets it.
 
 use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, TryStreamExt};
 use homestate_net::CertificateAuthority;
 
 use super::{ClusterDirectory, lineage::generate_successor_token};
 use crate::{
     admin::{
-        AcceptedTokens, AdminClient, AdminError, ClusterConfiguration, Done, MAX_TOKEN_COUNT, Method, NewDeviceIssuer,
-        RevokeNode,
+        AcceptedTokens, AdminClient, AdminError, ClusterConfiguration, ClusterStatus, Done, MAX_TOKEN_COUNT, Method,
+        NewDeviceIssuer, RevokeNode,
     },
     credentials::{self, AUTHORITY_FILE, Api, DEVICE_ISSUER_FILE, NodeSecrets, TokenHash},
     files,
 };
 
-/// An error if a committed change has not reached every shard.
+const NODE_CHECK_CONCURRENCY: usize = 16;
+
+/// An error if a committed change has not reached every shard, or the archive.
 type Confirmation = Result<()>;
 
 impl ClusterDirectory {
@@ -166,20 +169,8 @@ impl ClusterDirectory {
         let (configuration, status) = (client.get_configuration().await?, client.get_cluster_status().await?);
         let apis = if replaces_service_token { &[Api::Admin][..] } else { &[Api::Admin, Api::Service] };
         let members: Vec<_> = status.nodes.iter().filter(|node| !node.revoked).collect();
-        for node in members.iter().filter(|node| node.up) {
-            // An empty cluster lists a moved node's first address until that node has announced its current one.
-            let listed =
-                self.get_nodes().iter().filter(|listed| listed.id == node.id).map(|listed| &listed.http_address);
-            let addresses = [&node.http_address].into_iter().chain(listed).map(|address| (node.id, address.clone()));
-            let own = client.with_nodes(addresses.collect()).get_configuration().await;
-            own.map_err(Into::into).and_then(|own| self.check_secrets(&own, is_whole_cluster, apis)).with_context(|| {
-                format!(
-                    "node {} may have replaced credentials; if this directory is current, create the nodes again with \
-                     `cluster init --from`",
-                    node.id
-                )
-            })?;
-        }
+        let remedy = "if this directory is current, create the nodes again with `cluster init --from`";
+        self.check_each_node(&client, &status, is_whole_cluster, apis).await.context(remedy)?;
         self.check_secrets(&configuration, is_whole_cluster, apis)?;
         // The cluster map overrides the files of the nodes that could not be checked.
         if is_whole_cluster && configuration.nodes.len() > members.iter().filter(|node| node.up).count() {
@@ -201,6 +192,32 @@ impl ClusterDirectory {
             ensure!(!is_member, "node {node} was removed and is a member again; use `cluster init --from`");
             send_revocation(&client, *node, true).await?;
         }
+        Ok(())
+    }
+
+    /// Applies [`Self::check_secrets`] to each member that is up. Where the cluster map has no credential, each node's own
+    /// files decide.
+    pub(super) async fn check_each_node(
+        &self,
+        client: &AdminClient,
+        status: &ClusterStatus,
+        is_whole_cluster: bool,
+        apis: &[Api],
+    ) -> Result<()> {
+        let members = status.nodes.iter().filter(|node| node.up && !node.revoked && !self.is_node_revoked(node.id));
+        let mut checks = futures::stream::iter(members)
+            .map(async |node| {
+                // An empty cluster lists a moved node's first address until that node has announced its current one.
+                let listed =
+                    self.get_nodes().iter().filter(|listed| listed.id == node.id).map(|listed| &listed.http_address);
+                let addresses =
+                    [&node.http_address].into_iter().chain(listed).map(|address| (node.id, address.clone()));
+                let own = client.with_nodes(addresses.collect()).get_configuration().await;
+                let result = own.map_err(Into::into).and_then(|own| self.check_secrets(&own, is_whole_cluster, apis));
+                result.with_context(|| format!("node {} may have replaced credentials", node.id))
+            })
+            .buffered(NODE_CHECK_CONCURRENCY);
+        while checks.try_next().await?.is_some() {}
         Ok(())
     }
 
@@ -238,12 +255,15 @@ impl ClusterDirectory {
                     "this directory's {file} is not accepted"
                 );
             }
-            let nodes = self.get_nodes().iter();
-            let secrets: Vec<_> =
-                nodes.flat_map(|node| NodeSecrets::load(&self.get_credentials_directory(node.id), node.id)).collect();
-            let is_rotating = !secrets.is_empty() && secrets.iter().all(|other| other.get_token_hashes(api) == hashes);
+            let is_rotating = || {
+                let nodes = self.get_nodes().iter();
+                let secrets: Vec<_> = nodes
+                    .flat_map(|node| NodeSecrets::load(&self.get_credentials_directory(node.id), node.id))
+                    .collect();
+                !secrets.is_empty() && secrets.iter().all(|other| other.get_token_hashes(api) == hashes)
+            };
             ensure!(
-                hashes.len() == 1 || is_rotating || !is_whole_cluster,
+                hashes.len() == 1 || !is_whole_cluster || is_rotating(),
                 "a second token is accepted beside {file}; `cluster rotate-token {} --finish` revokes it",
                 api.get_name()
             );

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use super::{ClusterDirectory, rotation::send_revocation};
 use crate::{
     NodeId,
-    admin::{AdminClient, METADATA_SHARD},
+    admin::{AdminClient, ClusterConfiguration, METADATA_SHARD},
     credentials::{self, Api, TokenHash},
     files,
 };
@@ -35,7 +35,7 @@ impl ClusterDirectory {
         self.manifest.revoked_nodes.contains(&node)
     }
 
-    /// Makes the cluster accept only the tokens, the JWTs and the device issuer in this directory.
+    /// Makes the cluster accept only the tokens and the device issuer in this directory.
     pub async fn reset_credentials(&self, survivor_client: &AdminClient) -> Result<()> {
         // The confirmations are ignored: a shard that is still stalled gets the map when it is recreated.
         for (api, client) in [(Api::Admin, survivor_client), (Api::Service, &self.build_admin_client()?)] {
@@ -43,7 +43,10 @@ impl ClusterDirectory {
                 TokenHash::compute(credentials::read_token(&self.get_path().join(api.get_token_file()))?.as_bytes());
             let _ = self.set_accepted_tokens(&client.begin_command().await?, api, &[hash]).await?;
         }
-        self.reset_sign_in().await?;
+        if let Some(hash) = self.read_provisioning_hash()? {
+            let client = self.build_admin_client()?.begin_command().await?;
+            let _ = self.set_accepted_tokens(&client, Api::Provisioning, &[hash]).await?;
+        }
         if let Some(authority) = self.read_authority()? {
             let _ = self.send_device_issuer(&self.build_admin_client()?.begin_command().await?, &authority).await?;
         }
@@ -52,17 +55,30 @@ impl ClusterDirectory {
 
     /// Call it before the recreated shards serve. It repeats this directory's revocations of nodes, and fails if the
     /// cluster has other credentials. Only the operator can tell which are the current ones.
-    pub async fn prepare_shard_restore(&self, client: &AdminClient, is_metadata_recreated: bool) -> Result<()> {
+    pub async fn prepare_shard_restore(
+        &self,
+        client: &AdminClient,
+        is_metadata_recreated: bool,
+    ) -> Result<ClusterConfiguration> {
         let configuration = client.get_configuration().await?;
         for node in self.manifest.revoked_nodes.iter().filter(|node| !configuration.revoked_nodes.contains(node)) {
             send_revocation(client, *node, true).await?;
         }
-        let result = self.check_credentials(&configuration, is_metadata_recreated);
-        result.and_then(|()| self.check_sign_in(&configuration, is_metadata_recreated)).context(
+        let check = async {
+            let apis = [Api::Admin, Api::Service];
+            self.check_secrets(&configuration, is_metadata_recreated, &apis)?;
+            // The archive decides whether its rotation has finished, and without one only this directory's token stays.
+            self.check_secrets(&configuration, false, &[Api::Provisioning])?;
+            if is_metadata_recreated {
+                self.check_each_node(client, &client.get_cluster_status().await?, true, &apis).await?;
+            }
+            anyhow::Ok(())
+        };
+        check.await.context(
             "the surviving nodes may have missed the replacement of a token or of the device issuer; repeat the \
              command with --reset-credentials if this directory is current, and otherwise from a current copy",
         )?;
-        Ok(())
+        Ok(configuration)
     }
 
     pub(super) fn save_replaced_admin_token(&self, token: String) -> Result<()> {

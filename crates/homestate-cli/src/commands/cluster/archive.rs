@@ -4,7 +4,7 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use homestate_server::{
-    admin::{AdminClient, ArchiveStatus, ArchiveStopped, Done, Method},
+    admin::{AdminClient, ArchiveStatus, ArchiveStopped, CompleteAbandonment, Done, Method},
     launcher::ClusterDirectory,
 };
 use serde_json::json;
@@ -73,6 +73,9 @@ pub struct RecoverArgs {
     /// A file with the output of `cluster show-recovery-key`
     #[arg(long, value_name = "FILE")]
     recovery_key_file: PathBuf,
+    /// If the location has lost its latest copy: use that of the last backup, which may have revoked credentials
+    #[arg(long)]
+    allow_gaps: bool,
 }
 
 pub async fn run_command(command: Command) -> Result<Output> {
@@ -144,7 +147,9 @@ pub(super) async fn abandon_archive(directory: &ClusterDirectory, client: &Admin
     let shards = (0..status.shard_count).filter(|shard| !status.stalled_shards.contains(shard));
     let run = async |shard| run_step(client, &format!("/v1/admin/shards/{shard}/abandon"), &pending.lineage).await;
     run_shard_steps(client, shards, "change of lineage", None, run).await?;
-    command.call::<Done>(Method::POST, "/v1/admin/archive/abandon/complete", &pending.lineage).await?;
+    let completion =
+        CompleteAbandonment { id: pending.lineage.id, service_token_hash: None, stalled_shards: status.stalled_shards };
+    command.call::<Done>(Method::POST, "/v1/admin/archive/abandon/complete", &completion).await?;
     Ok(stopped)
 }
 
@@ -156,20 +161,45 @@ pub(super) fn report_new_lineage(token_file: &str) {
     );
 }
 
-/// Updates the directory's copy in the backups, and reports whether it did so. A partial copy of a directory cannot.
-pub(super) async fn try_upload_directory(directory: &ClusterDirectory) -> bool {
+/// Updates the directory's copy in the cluster map. A partial or outdated directory cannot, which is only a warning.
+async fn upload_directory(directory: &ClusterDirectory) -> Result<()> {
     let upload = tokio::time::timeout(SEALED_COPY_TIMEOUT, directory.upload_sealed_copy()).await;
-    let result = upload.context("the metadata group did not answer").flatten();
-    result
-        .inspect_err(|error| {
-            eprintln!("warning: the backups' copy of the cluster directory was not updated: {error:#}")
-        })
-        .is_ok()
+    upload.context("the metadata group did not answer")??.unwrap_or_else(warn_of_outdated_copy);
+    Ok(())
 }
 
-async fn recover_directory(RecoverArgs { dir, location, recovery_key_file }: RecoverArgs) -> Result<Output> {
+pub(super) fn warn_of_outdated_copy(cause: anyhow::Error) {
+    eprintln!("warning: the backups' copy of the cluster directory was not updated: {cause:#}");
+}
+
+/// As [`upload_directory`], for a backup or a restore, which must not depend on it.
+pub(super) async fn try_upload_directory(directory: &ClusterDirectory) {
+    upload_directory(directory).await.unwrap_or_else(warn_of_outdated_copy);
+}
+
+/// Follows a command that has replaced a credential with `result`, and fails unless the archive has the directory. A
+/// failed command may have saved its credential too, so the cluster gets the copy for when the archive returns.
+pub(super) async fn archive_directory(directory: &ClusterDirectory, result: Result<()>) -> Result<()> {
+    let upload = upload_directory(directory).await;
+    result?;
+    let store = async {
+        upload?;
+        anyhow::Ok(directory.build_admin_client()?.call::<Done>(Method::PUT, "/v1/admin/archive/settings", &()).await?)
+    };
+    store
+        .await
+        .map(drop)
+        .context("the change applies, but the backups lack the cluster directory; run `cluster backup`")
+}
+
+async fn recover_directory(
+    RecoverArgs { dir, location, recovery_key_file, allow_gaps }: RecoverArgs,
+) -> Result<Output> {
     let key = homestate_api::input::read_text_file(&recovery_key_file)?;
-    let directory = ClusterDirectory::recover_from_backup(&dir, &location, &key).await?;
+    let (directory, replaced_files) = ClusterDirectory::recover_from_backup(&dir, &location, &key, allow_gaps).await?;
+    for file in replaced_files {
+        eprintln!("warning: the credential in the stored {file} was replaced since, so the result does not have it");
+    }
     let text = format!(
         "{} is a cluster directory again. For new hosts, run `cluster init --from` with it.",
         directory.get_path().display()

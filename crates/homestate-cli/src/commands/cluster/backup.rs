@@ -15,7 +15,7 @@ use serde_json::json;
 
 use super::{
     ClusterArgs,
-    archive::{get_archive_status, try_upload_directory},
+    archive::{get_archive_status, try_upload_directory, warn_of_outdated_copy},
     shared_location::check_shared_location,
 };
 use crate::output::Output;
@@ -74,7 +74,8 @@ pub(super) async fn back_up_cluster(args: &BackupArgs, move_archive: bool) -> Re
     if !is_archived {
         text += "The archive is at another location, so a restore from here ends at this backup.\n";
     }
-    if let (false, Ok(key)) = (had_copy, directory.derive_recovery_key()) {
+    let has_new_copy = !had_copy && get_archive_status(&directory.build_admin_client()?).await?.has_sealed_directory;
+    if let (true, Ok(key)) = (has_new_copy, directory.derive_recovery_key()) {
         text +=
             &format!("Backups hold the cluster directory, encrypted. Store this recovery key apart from it:\n{key}\n");
         eprintln!("Store the output of `cluster show-recovery-key` apart from the cluster directory.");
@@ -128,7 +129,6 @@ async fn run_backup(args: &BackupArgs, full: bool, move_archive: bool) -> Result
     let status = client.get_cluster_status().await?;
     // A backup needs no metadata group. If no node has answered, version 0 precedes every command.
     let map_version = if status.nodes.iter().any(|node| node.up) { status.map_version } else { Some(0) };
-    let has_metadata_leader = !status.stalled_shards.contains(&METADATA_SHARD);
     check_shared_location(&client, status, &args.target.location, false).await?;
     let (location, lineage_id) = (args.target.location.clone(), directory.read_lineage_id());
     let request = StartBackup { location, full, move_archive, lineage_id };
@@ -136,11 +136,12 @@ async fn run_backup(args: &BackupArgs, full: bool, move_archive: bool) -> Result
     let plan: BackupPlan =
         start_client.with_adaptive_timeout().call(Method::POST, "/v1/admin/backups/start", &request).await?;
     record_archive(&directory, plan.archive, &plan.location);
-    if has_metadata_leader {
-        try_upload_directory(&directory).await;
-    }
     // A shard that is already stalled gets one attempt.
     let stalled_shards = client.get_cluster_status().await?.stalled_shards;
+    match stalled_shards.contains(&METADATA_SHARD) {
+        true => warn_of_outdated_copy(anyhow::anyhow!("the metadata group has no leader")),
+        false => try_upload_directory(&directory).await,
+    }
     let single_attempt_client = client.clone().with_retry_timeout(Duration::ZERO);
     let back_up_shard = async |shard| {
         let client = if stalled_shards.contains(&shard) { &single_attempt_client } else { &client };

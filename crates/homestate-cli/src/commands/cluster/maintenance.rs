@@ -11,7 +11,7 @@ use serde_json::json;
 
 use super::{
     ClusterArgs, NodeArgs,
-    archive::{get_archive_status, try_upload_directory},
+    archive::{archive_directory, get_archive_status},
     status::wait_for_status,
 };
 use crate::output::Output;
@@ -106,14 +106,14 @@ pub async fn confirm_clock(client: &AdminClient) -> Result<Output> {
 pub async fn rotate_token(RotateTokenArgs { cluster, api, finish, force }: RotateTokenArgs) -> Result<Output> {
     let (mut directory, api) = (cluster.open_directory()?, serde_json::from_value::<Api>(api.into())?);
     let path = directory.get_path().join(api.get_token_file());
-    let text = if finish {
-        directory.finish_token_rotation(api).await?;
-        format!("Only the token in {} is accepted.", path.display())
+    let (result, text) = if finish {
+        (directory.finish_token_rotation(api).await, format!("Only the token in {} is accepted.", path.display()))
     } else {
-        directory.start_token_rotation(api, force).await?;
-        format!("The new token is in {}. Give it to its clients, then repeat this with --finish.", path.display())
+        let text =
+            format!("The new token is in {}. Give it to its clients, then repeat this with --finish.", path.display());
+        (directory.start_token_rotation(api, force).await, text)
     };
-    try_upload_directory(&directory).await;
+    archive_directory(&directory, result).await?;
     Ok(Output::new(&json!({ "token_file": path, "old_token_accepted": !finish }), text))
 }
 
@@ -125,8 +125,8 @@ pub async fn replace_device_issuer(args: ReplaceIssuerArgs) -> Result<Output> {
         "a restore may have lost the enrollment of devices, and a new issuer locks out those that have not connected \
          since; accept that with --lock-out-unknown-devices"
     );
-    directory.replace_device_issuer().await?;
-    try_upload_directory(&directory).await;
+    let result = directory.replace_device_issuer().await;
+    archive_directory(&directory, result).await?;
     let text = "The device issuer is replaced. Each device renews when it next connects. Copy authority.json again.";
     Ok(Output::new(&Done {}, text))
 }

@@ -9,15 +9,15 @@ use anyhow::{Context, Result, bail, ensure};
 use homestate_server::{
     NodeId,
     admin::{
-        AdminClient, AdminError, BackupLocation, BackupPlan, ClusterStatus, Done, METADATA_SHARD, Method, RecoverShard,
-        RecreateGroup, ReplicaRole, ReplicaStatus,
+        AdminClient, AdminError, BackupLocation, BackupPlan, ClusterConfiguration, ClusterStatus, Done, METADATA_SHARD,
+        Method, RecoverShard, RecreateGroup, ReplicaRole, ReplicaStatus,
     },
     launcher::ClusterDirectory,
 };
 use serde_json::json;
 
 use super::{
-    archive::{abandon_archive, get_archive_status},
+    archive::{abandon_archive, get_archive_status, try_upload_directory},
     backup::{run_shard_steps, run_step},
     restore::{RestoreArgs, build_output, collect_losses},
 };
@@ -100,7 +100,7 @@ pub(super) async fn restore_stalled_shards(directory: &ClusterDirectory, args: &
     } else {
         client.clone()
     };
-    directory.prepare_shard_restore(client, is_metadata_recreated).await?;
+    let surviving_configuration = directory.prepare_shard_restore(client, is_metadata_recreated).await?;
     if args.new_lineage {
         abandon_archive(directory, client).await?;
     }
@@ -112,6 +112,7 @@ pub(super) async fn restore_stalled_shards(directory: &ClusterDirectory, args: &
         backup: args.backup,
         allow_gaps: args.allow_gaps,
         replica_only,
+        provisioning_token_hash: directory.read_provisioning_hash()?,
         lineage_id: directory.read_lineage_id(),
         known_archive,
     };
@@ -139,8 +140,24 @@ pub(super) async fn restore_stalled_shards(directory: &ClusterDirectory, args: &
         let registration = run_shard_steps(client, 0..shard_count, "restore", args.concurrency, run).await?;
         total.external_id_conflicts = registration.external_id_conflicts;
     }
+    if is_metadata_recreated {
+        warn_of_revocations(&surviving_configuration, &client.get_configuration().await?);
+    }
+    if args.reset_credentials {
+        try_upload_directory(directory).await;
+    }
     collect_losses(client, None, &mut total).await?;
     Ok(build_output(total, "shards", json!(stalled_shards)))
+}
+
+fn warn_of_revocations(surviving: &ClusterConfiguration, recovered: &ClusterConfiguration) {
+    let cause = "because the archive has a later setting, or no archive confirms the survivors'";
+    if surviving.auth.is_some() && recovered.auth.is_none() {
+        eprintln!("warning: every JWT is refused now, {cause}; `cluster set-auth` enables sign-in again");
+    }
+    if surviving.provisioning_tokens.iter().any(|hash| !recovered.provisioning_tokens.contains(hash)) {
+        eprintln!("warning: a provisioning token is refused now, {cause}; give its clients provisioning.token");
+    }
 }
 
 /// Returns the shards among `selected`, or among all, that stay stalled, and the cluster's last status.

@@ -65,6 +65,7 @@ pub async fn show_status(cluster: ClusterArgs) -> Result<Output> {
         let leaders = placement.leader_region.as_ref().map(|region| format!("; led from {region}")).unwrap_or_default();
         format!("placement {}: {regions}{leaders}", placement.name)
     }));
+    lines.extend(status.awaits_restore.then(|| super::maintenance::AWAITED_RESTORE_ADVICE.to_owned()));
     lines.extend(status.escrow_revoked.then(|| "escrow is revoked fleet-wide".to_owned()));
     lines.extend(status.outbox_paused.then(|| "the outbox is paused".to_owned()));
     for (node, connections) in status.nodes.iter().zip(&connections) {
@@ -127,9 +128,6 @@ async fn list_connections(client: &AdminClient, status: &ClusterStatus) -> Vec<O
 }
 
 fn describe_restore(status: &ClusterStatus) -> Option<String> {
-    if status.awaits_restore {
-        return Some(super::maintenance::AWAITED_RESTORE_ADVICE.to_owned());
-    }
     if status.restoring {
         return Some("a restore has not finished; if it was interrupted, run `cluster restore` again".to_owned());
     }

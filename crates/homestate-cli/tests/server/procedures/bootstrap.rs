@@ -128,7 +128,7 @@ async fn restore_replaces_an_empty_namesake_and_fails_at_one_with_writes() {
         erase_cluster(&mut cluster).await;
         expect_success("cluster bootstrap --without-restore", cluster.get_path()).await;
         expect_success("cluster revoke-escrow", cluster.get_path()).await;
-        let body = serde_json::json!({"name": "test", "budgets": [{"name": "travel", "limit": 100}]});
+        let body = serde_json::json!({"name": "test", "budgets": [{"name": "travel", "limit": 100, "currency": "EUR", "period": "day"}]});
         cluster.admin.call::<Value>(Method::PUT, &format!("/v1/admin/households/{household}"), &body).await.unwrap();
         if has_write {
             put_rule(&cluster, 1, household, "namesake").await;

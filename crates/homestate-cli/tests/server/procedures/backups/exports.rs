@@ -317,3 +317,50 @@ async fn export_of_a_household_that_the_cluster_lacks_refuses_an_outdated_copy()
     expect_refusal(&format_export(lost, &copy), cluster.get_path(), "no exact state").await;
     assert_eq!(expect_success(&format_export(lost, &archive), cluster.get_path()).await["value"], "later");
 }
+
+/// Returns the exit code and the lines of an export.
+async fn run_export(cluster: &Cluster, household: HouseholdId, options: &str) -> (Option<i32>, String) {
+    let (mut command, arguments) =
+        (tokio::process::Command::new(PROGRAM), format!("household export --household {household} {options}"));
+    let output = command.args(arguments.split(' ')).arg("--cluster").arg(cluster.get_path()).output().await.unwrap();
+    (output.status.code(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn export_applies_the_erasures_of_later_locations_or_fails() {
+    let (cluster, [first, second, third]) = (start_single_shard().await, [(); 3].map(|()| Location::create()));
+    let households = [cluster.create_household().await, cluster.create_household().await];
+    let put_value = async |household, key: &str, value: &str| {
+        call_service(&cluster, household, "put", &json!({"key": key, "value": value, "request_id": value})).await
+    };
+    for household in households {
+        put_value(household, "health/diagnosis", "private").await;
+        put_value(household, "rule", "kept").await;
+    }
+    first.back_up(&cluster).await;
+    let options = format!("--at {} {}", first.back_up(&cluster).await["backup"], first.option);
+    run_at(&cluster, "move-archive", &second).await;
+    let erase_values =
+        async |household| call_service(&cluster, household, "erase", &json!({"prefix": "health/"})).await;
+    let delete_household = async |household: HouseholdId| {
+        expect_success(&format!("household delete --household {household} --yes"), cluster.get_path()).await
+    };
+    erase_values(households[0]).await;
+    put_value(households[0], "health/diagnosis", "later").await;
+    let (_, lines) = run_export(&cluster, households[0], &format!("{options} --with-deletions")).await;
+    assert!(lines.contains("health/diagnosis") && !lines.contains("private"), "{lines}");
+    delete_household(households[0]).await;
+    for is_moved_again in [false, true] {
+        if is_moved_again {
+            run_at(&cluster, "move-archive", &third).await;
+        }
+        let (exit_code, lines) = run_export(&cluster, households[0], &options).await;
+        assert!(exit_code == Some(0) && lines.contains("kept") && !lines.contains("health/"), "{lines}");
+    }
+
+    expect_success("cluster stop-archive", cluster.get_path()).await;
+    erase_values(households[1]).await;
+    delete_household(households[1]).await;
+    let (exit_code, lines) = run_export(&cluster, households[1], &options).await;
+    assert!(exit_code == Some(1) && lines.contains("could return erased values"), "{lines}");
+}

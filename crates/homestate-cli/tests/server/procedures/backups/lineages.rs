@@ -252,7 +252,9 @@ async fn recovered_directory_has_no_token_that_a_partial_directory_has_revoked()
     let (revoked_tokens, path) = (read_tokens(cluster.get_path()), root.path().join("recovered"));
     drop(cluster);
 
-    let recovered = ClusterDirectory::recover_from_backup(&path, location.path.to_str().unwrap(), &key).await.unwrap();
+    let (recovered, replaced_files) =
+        ClusterDirectory::recover_from_backup(&path, location.path.to_str().unwrap(), &key, false).await.unwrap();
+    assert_eq!(replaced_files, ["admin.token", "service.token"]);
     assert!(read_tokens(&path).iter().all(|token| !revoked_tokens.contains(token)));
     let restored = Cluster::start_successor_of(&recovered).await;
     assert_eq!(run_at(&restored, "restore", &location).await["snapshot_count"], 0);

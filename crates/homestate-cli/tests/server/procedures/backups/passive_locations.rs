@@ -129,6 +129,8 @@ async fn cluster_with_its_own_archive_claims_no_other() {
     cluster.create_household().await;
     original.back_up(&cluster).await;
     erase_cluster(&mut cluster).await;
+    expect_refusal(&format!("cluster backup {}", unrelated.option), cluster.get_path(), "awaits its restore").await;
+    expect_success("cluster bootstrap --without-restore", cluster.get_path()).await;
     unrelated.back_up(&cluster).await;
     expect_refusal(&format!("cluster restore {}", original.option), cluster.get_path(), "its own archive").await;
     expect_success("cluster stop-archive", cluster.get_path()).await;

@@ -77,7 +77,7 @@ async fn repeated_restore_lists_what_the_interrupted_one_skipped() {
     assert_eq!(restore["skipped_households"], json!([household]));
     assert!(restore["gaps"][0].as_str().unwrap().contains("damaged"), "{restore}");
     let restore = expect_success(RESTORE, cluster.get_path()).await;
-    assert_eq!((&restore["skipped_households"], &restore["gaps"]), (&json!([]), &json!([])));
+    assert_eq!((&restore["skipped_households"], &restore["gaps"]), (&json!([household]), &json!([])));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

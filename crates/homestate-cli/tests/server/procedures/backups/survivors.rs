@@ -5,7 +5,7 @@ use super::*;
 const RESTORE: &str = "cluster restore --stalled-shards";
 
 /// Returns a cluster and its household, which node 3 has. That node is down, and misses what follows.
-async fn start_without_node_3(archive: Option<&Location>) -> (Cluster, HouseholdId) {
+pub(super) async fn start_without_node_3(archive: Option<&Location>) -> (Cluster, HouseholdId) {
     let mut cluster = start_single_shard().await;
     // Without node 1, every commit needs node 3.
     let household = cluster.create_household().await;
@@ -25,7 +25,7 @@ async fn start_without_node_3(archive: Option<&Location>) -> (Cluster, Household
 }
 
 /// Leaves node 3, which is down, as the only node with data.
-async fn start_survivor(cluster: &mut Cluster) {
+pub(super) async fn start_survivor(cluster: &mut Cluster) {
     erase_disks(cluster, &[1, 2]);
     cluster.processes.start_node(3).unwrap();
     wait_until("node 3 answers", async || cluster.admin.get_node_status(3).await.is_ok()).await;

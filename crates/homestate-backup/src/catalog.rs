@@ -104,16 +104,33 @@ impl Repository {
         if last_number > 0 && owner == Some(cluster) && self.read_owner_record(last_number).await?.is_some() {
             return Ok(last_number);
         }
-        let (name, bytes) = (locate_owners().build_name([last_number + 1]), encode_object(&cluster));
-        if !self.claim_object(&name, bytes.clone()).await? {
-            return Err(BackupError::ForeignCluster(None));
+        // So an owner record shows that the store has passed the probe.
+        self.probe_conditional_writes().await?;
+        match self.claim_object(&locate_owners().build_name([last_number + 1]), encode_object(&cluster)).await? {
+            true => Ok(last_number + 1),
+            false => Err(BackupError::ForeignCluster(None)),
         }
-        if self.create_object(&name, bytes).await? {
-            self.delete_objects(vec![name.clone()]).await?;
-            let cause = "the store ignores conditional writes (If-None-Match), which restores rely on".to_owned();
-            return Err(BackupError::InvalidLocation { location: name, cause });
-        }
-        Ok(last_number + 1)
+    }
+
+    async fn probe_conditional_writes(&self) -> Result<()> {
+        let name = locate_pings().build_name([rand::random()]);
+        self.create_object(&name, encode_object(&())).await?;
+        let is_replaced = self.create_object(&name, encode_object(&())).await?;
+        self.delete_objects(vec![name.clone()]).await?;
+        let cause = "the store ignores conditional writes (If-None-Match), which restores rely on".to_owned();
+        if is_replaced { Err(BackupError::InvalidLocation { location: name, cause }) } else { Ok(()) }
+    }
+
+    /// Call it before the cluster that archives here sends webhooks under a lease of `duration`.
+    pub async fn announce_lease(&self, duration: Duration) -> Result<()> {
+        self.write_object(locate_leases().build_name([duration.as_millis() as u64]), &()).await.map(drop)
+    }
+
+    /// Returns the longest lease that has been announced, or zero.
+    pub async fn read_longest_lease(&self) -> Result<Duration> {
+        Ok(Duration::from_millis(
+            self.list_numbers(&locate_leases()).await?.pop().map_or(0, |[duration_ms]| duration_ms),
+        ))
     }
 
     pub async fn read_owner(&self) -> Result<Ownership> {

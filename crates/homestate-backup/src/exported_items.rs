@@ -1,11 +1,11 @@
 //! The items of an export, whose keys and values may exceed the memory.
 
-use std::path::Path;
+use std::{collections::BTreeMap, path::Path};
 
 use homestate_core::{
     HouseholdId,
     batch::Operation,
-    erasure::Erasures,
+    erasure::{DeletedScope, Erasures},
     item::{Item, LiveVersion},
     record::Record,
     scope::{self, SCOPE_PREFIX, ScopeId, ScopeRecord},
@@ -45,7 +45,7 @@ impl ExportedItems {
         scope_name: Option<&str>,
         spool_directory: &Path,
     ) -> Result<Self> {
-        let (mut versions, mut scopes) = (SortedVersions::new(spool_directory), Vec::new());
+        let (mut versions, mut scopes) = (SortedVersions::new(spool_directory), BTreeMap::new());
         let mut applied_erasures = ErasureRecords::default();
         let is_candidate = |key: &str| match scope_name {
             Some(_) => ScopeId::from_key(key).is_some(),
@@ -58,7 +58,7 @@ impl ExportedItems {
             entries.try_for_each(|(position, entry)| versions.add_write(position, &entry.header, 0..0))
         };
         visit_records(repository, household, image, add_writes).await?;
-        let scopes = scope::sort_scopes(scopes);
+        let scopes = scope::sort_scopes(scopes.into_values().flatten().collect());
         let find_id =
             |name| scope::find_scope_record(&scopes, name, "it did not exist at that time").map(|record| record.id);
         let scope_id = scope_name.map(find_id).transpose()?;
@@ -154,14 +154,20 @@ fn convert_key(stored: String) -> String {
     }
 }
 
-fn add_scope_records(record: &Record, scopes: &mut Vec<ScopeRecord>) -> Result<()> {
+/// `scopes` has each scope under the key that records its deletion, and `None` once the log has that key.
+fn add_scope_records(record: &Record, scopes: &mut BTreeMap<String, Option<ScopeRecord>>) -> Result<()> {
     let is_scope = |key: &str| key.starts_with(SCOPE_PREFIX);
-    if !record.batch.keys.has_system_key() || !record.iter_entries().any(|(_, entry)| is_scope(entry.header.key)) {
+    if !record.batch.keys.has_system_key()
+        || !record.iter_entries().any(|(_, entry)| is_scope(entry.header.key) || scopes.contains_key(entry.header.key))
+    {
         return Ok(());
     }
     record.visit_writes(|_, entry, value| {
-        if entry.header.operation == Operation::Put && is_scope(entry.header.key) {
-            scopes.push(system::decode_value(value)?);
+        if let Some(scope) = scopes.get_mut(entry.header.key) {
+            *scope = None;
+        } else if entry.header.operation == Operation::Put && is_scope(entry.header.key) {
+            let scope: ScopeRecord = system::decode_value(value)?;
+            scopes.entry(DeletedScope::build_key(scope.id)).or_insert(Some(scope));
         }
         Ok(())
     })

@@ -39,7 +39,11 @@ pub(crate) fn locate_register() -> Directory<1> {
     Directory(format!("{ROOT}/register"))
 }
 
-/// Objects that exist only while a restore asks whether a cluster is running.
+pub(crate) fn locate_leases() -> Directory<1> {
+    Directory(format!("{ROOT}/leases"))
+}
+
+/// Objects that exist only while a restore asks whether a cluster is running, or while the store is probed.
 pub(crate) fn locate_pings() -> Directory<1> {
     Directory(format!("{ROOT}/pings"))
 }

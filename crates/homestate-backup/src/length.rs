@@ -5,7 +5,7 @@
 
 use object_store::{Error, PutMode, UpdateVersion};
 
-use crate::{Repository, Result, error::ignore_damage, repository::encode_object};
+use crate::{Repository, Result, error::ignore_damage, repository::encode_object, store_failure::StoreFailure};
 
 #[derive(Debug, Default)]
 pub(crate) struct LengthWriter {
@@ -36,7 +36,7 @@ impl LengthWriter {
             }
             self.has_if_match = Some(has_if_match);
         } else if let Err(error) = self.replace_object(repository, &name, length).await {
-            if !is_conflict(&error) {
+            if StoreFailure::classify(&error) != StoreFailure::Conflict {
                 return Err(error.into());
             }
             // A write whose reply was lost, or a rollback of the location, has changed the object.
@@ -60,13 +60,15 @@ impl LengthWriter {
     async fn probe_if_match(&mut self, repository: &Repository, name: &str, length: u64) -> Result<bool> {
         if self.entity_tag.is_none() {
             match self.replace_object(repository, name, length).await {
-                Err(error) if is_conflict(&error) => self.entity_tag = read_entity_tag(repository, name).await?,
+                Err(error) if StoreFailure::classify(&error) == StoreFailure::Conflict => {
+                    self.entity_tag = read_entity_tag(repository, name).await?
+                }
                 result => result?,
             }
         }
         match self.replace_object(repository, name, length).await {
             Ok(()) => Ok(true),
-            Err(error) if is_unsupported(&error) => Ok(false),
+            Err(error) if StoreFailure::classify(&error) == StoreFailure::Unsupported => Ok(false),
             // Only a store without `If-Match` refuses the tag that the object still has.
             Err(Error::Precondition { .. }) if read_entity_tag(repository, name).await? == self.entity_tag => Ok(false),
             Err(error) => Err(error.into()),
@@ -83,14 +85,4 @@ impl LengthWriter {
 
 async fn read_entity_tag(repository: &Repository, name: &str) -> Result<Option<String>> {
     Ok(repository.read_metadata(name).await?.and_then(|metadata| metadata.e_tag))
-}
-
-fn is_conflict(error: &Error) -> bool {
-    matches!(error, Error::Precondition { .. } | Error::AlreadyExists { .. } | Error::NotFound { .. })
-}
-
-/// `object_store` has the status only in its message.
-fn is_unsupported(error: &Error) -> bool {
-    let message = error.to_string();
-    ["400 Bad Request", "501 Not Implemented"].iter().any(|status| message.contains(status))
 }

@@ -22,6 +22,7 @@
 //! | `witnesses/<shard>/generations/<generation>` | nothing: the generation has a manifest |
 //! | `streams/<stream>/<sequence>` | a segment of one node's stream, or a fence |
 //! | `stream-lengths/<stream>` | the stream's length, which covers every segment that counts as archived |
+//! | `leases/<milliseconds>` | nothing: a restore waits this long for webhooks that are about to leave |
 //! | `pings/<cluster>` | nothing: the cluster deletes it to show that it is running |
 //! | `replacements/<cluster>`, `restore-locations/<cluster>` | from release 0.3.0: a restore has replaced the cluster |
 //! | `stopped/<archive>` | nothing: the register has closed that archive |
@@ -65,6 +66,7 @@ mod setting;
 mod shard;
 mod sorted_versions;
 mod spool;
+mod store_failure;
 mod stream;
 mod upload;
 mod witness;

@@ -19,6 +19,7 @@ use crate::{
     BackupError, Result,
     directory::{self, build_store_error},
     layout::{DataObject, Directory, ROOT, locate_owners, locate_summaries},
+    store_failure::StoreFailure,
 };
 
 const FORMAT_VERSION: u32 = 2;
@@ -28,6 +29,9 @@ const RETRY_CONFIG: RetryConfig = RetryConfig {
     max_retries: 5,
     retry_timeout: Duration::from_secs(60),
 };
+/// A write that the store throttles is repeated for this long, after random delays.
+const THROTTLING_TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_THROTTLING_DELAY: Duration = Duration::from_millis(500);
 /// A request to S3 fails once the store has sent nothing for this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The client counts an upload as idle time, and shows no progress of it. So an upload of more than this has a timeout
@@ -119,13 +123,33 @@ impl Repository {
     }
 
     pub(crate) async fn put_bytes(&self, name: &str, bytes: Bytes, mode: PutMode) -> object_store::Result<PutResult> {
-        let path = Path::from(name);
         if let Some(location) = self.directory.clone() {
             let (file_path, name) = (location.join(name), name.to_owned());
             let write = move |_: &_| directory::write_file(&location, &name, &bytes, mode == PutMode::Overwrite);
             run_file_operation(file_path, write).await?;
             return Ok(PutResult { e_tag: None, version: None, extensions: Default::default() });
         }
+        let deadline = tokio::time::Instant::now() + THROTTLING_TIMEOUT;
+        loop {
+            let error = match self.upload_bytes(name, bytes.clone(), mode.clone()).await {
+                Err(error) => error,
+                result => return result,
+            };
+            match StoreFailure::classify(&error) {
+                StoreFailure::Throttled if tokio::time::Instant::now() < deadline => {
+                    tokio::time::sleep(MAX_THROTTLING_DELAY.mul_f64(rand::random())).await;
+                }
+                StoreFailure::Full => {
+                    let source = format!("{}: {error}", directory::FULL_LOCATION_CAUSE).into();
+                    return Err(object_store::Error::Generic { store: "S3", source });
+                }
+                _ => return Err(error),
+            }
+        }
+    }
+
+    async fn upload_bytes(&self, name: &str, bytes: Bytes, mode: PutMode) -> object_store::Result<PutResult> {
+        let path = Path::from(name);
         let Some(store) = self.upload_store.as_ref().filter(|_| bytes.len() > SMALL_UPLOAD_BYTES) else {
             return self.store.put_opts(&path, bytes.into(), mode.into()).await;
         };

@@ -28,6 +28,7 @@ struct Store {
     if_match_status: Option<StatusCode>,
     /// Only the next such request gets that answer.
     is_if_match_status_transient: bool,
+    ignores_if_none_match: bool,
     /// The time that each `PUT` takes.
     write_delay: Duration,
 }
@@ -57,7 +58,7 @@ impl Store {
             self.if_match_status.take_if(|_| self.is_if_match_status_transient);
             return status.into_response();
         }
-        if headers.contains_key("if-none-match") && current.is_some()
+        if headers.contains_key("if-none-match") && current.is_some() && !self.ignores_if_none_match
             || expected_tag.is_some() && expected_tag != current.map(compute_tag)
         {
             return StatusCode::PRECONDITION_FAILED.into_response();
@@ -207,5 +208,34 @@ async fn a_ping_waits_longer_at_a_slow_store() {
     tokio::select! {
         is_answered = repository.ping_cluster(7, Duration::ZERO) => assert!(is_answered.unwrap()),
         () = answer => unreachable!(),
+    }
+}
+
+#[tokio::test]
+async fn a_throttled_write_is_repeated_and_a_full_bucket_is_reported_as_full() {
+    let throttling = Store { fault_status: StatusCode::TOO_MANY_REQUESTS, fault_count: 8, ..Store::default() };
+    let (store, repository) = start_store(throttling).await;
+    let mut writer = StreamWriter::new(repository);
+    assert_eq!(write_segment(&mut writer).await.unwrap(), WriteOutcome::Written);
+
+    *store.lock().unwrap() =
+        Store { fault_status: StatusCode::INSUFFICIENT_STORAGE, fault_count: usize::MAX, ..Store::default() };
+    let error = write_segment(&mut writer).await.unwrap_err();
+    assert!(error.to_string().contains(FULL_LOCATION_CAUSE), "{error}");
+}
+
+#[tokio::test]
+async fn a_store_without_conditional_writes_never_has_an_owner_record() {
+    let write_delay = Duration::from_millis(50);
+    let (store, repository) = start_store(Store { ignores_if_none_match: true, write_delay, ..Store::default() }).await;
+    let check_objects = async {
+        loop {
+            assert!(store.lock().unwrap().objects.keys().all(|name| !name.contains("/owners/")));
+            tokio::time::sleep(write_delay / 10).await;
+        }
+    };
+    tokio::select! {
+        result = repository.acquire_ownership(7) => assert!(matches!(result, Err(BackupError::InvalidLocation { .. }))),
+        () = check_objects => unreachable!(),
     }
 }

@@ -21,7 +21,7 @@ use crate::{
         ArchivePhase, NodeArchive, abandon_effects, complete_lineage, confirm_register, decode_lineage_id,
         end_outdated_session, get_cluster_archive, get_running_archive, has_lineage_record, has_sealed_directory,
         insert_lineage_record, is_same_location, may_lack_enrollments, open_repository, read_archive_setting,
-        record_unswept_shards, record_webhook_secrets, set_sealed_directory, watch_location,
+        record_unswept_shards, record_webhook_secrets, set_sealed_directory, try_confirm_map, watch_location,
     },
     http::JsonBody,
 };
@@ -32,9 +32,12 @@ const REACHABILITY_TIMEOUT: Duration = Duration::from_secs(6);
 const WAIVER_READ_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub async fn get_archive_status(State(node): State<Arc<Node>>) -> NodeResult<Json<ArchiveStatus>> {
-    let setting = read_archive_setting(&node).await;
+    let is_confirmed = try_confirm_map(&node).await;
+    let (map_version, setting) = (node.consensus.get_cluster_map().version, node.get_archive_setting());
     let phase = setting.as_ref().map(|setting| setting.phase);
     Ok(Json(ArchiveStatus {
+        is_confirmed,
+        map_version,
         last_archive_id: setting.as_ref().map(|setting| setting.id),
         location: setting.filter(|setting| setting.phase.is_archiving()).map(|setting| setting.location),
         restoring: phase.is_some_and(ArchivePhase::is_restoring),

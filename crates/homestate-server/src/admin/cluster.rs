@@ -86,6 +86,7 @@ pub async fn get_node_status(State(node): State<Arc<Node>>) -> NodeResult<Json<N
     let connections = node.connections.get_status();
     Ok(Json(NodeStatus {
         id: node.get_id(),
+        map_version: node.consensus.get_cluster_map().version,
         gate_decision_count: node.metrics.get_gate_decision_count(),
         background_idle: is_applied && node.storage.is_idle(),
         active_household_count: node.households.count_active(),

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::types::{Done, LeaderZones, Placement, ShardCount};
 use crate::{
     Node, NodeError, NodeId, NodeResult,
-    archive::ArchivePhase,
+    archive::{ArchivePhase, may_lack_enrollments},
     config::{NodeAddresses, WebhookConfig},
     credentials::{Api, TokenHash},
     http::JsonBody,
@@ -54,6 +54,9 @@ pub struct ClusterConfiguration {
     /// The public keys of the node authority and of the current device issuer.
     #[schemars(with = "serde_json::Map<String, serde_json::Value>")]
     pub trust_root: TrustRoot,
+    /// A restore may have lost the enrollment of a device, which a new device issuer would lock out.
+    #[serde(default)]
+    pub may_lack_enrollments: bool,
     /// Those of the node that answers. Empty: devices get the nodes' own addresses.
     pub public_addresses: Vec<String>,
 }
@@ -123,6 +126,7 @@ pub async fn get_configuration(State(node): State<Arc<Node>>) -> NodeResult<Json
         auth: get_auth_setting(&node),
         auth_version: map.get_command_version(SIGN_IN_RECORD),
         trust_root: node.trust.get_device_trust().issuer.trust_root().clone(),
+        may_lack_enrollments: may_lack_enrollments(&node),
         public_addresses: node.config.public_addresses.clone(),
     }))
 }

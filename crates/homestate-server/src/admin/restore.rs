@@ -167,7 +167,8 @@ async fn claim_location(
         return Ok(None);
     };
     source.take_ownership(cluster_id, ownership).await?;
-    tokio::time::sleep(LEASE_DURATION).await;
+    // A lease that is announced after this read is renewed after the claim, which refuses it.
+    tokio::time::sleep(LEASE_DURATION.max(source.read_longest_lease().await?)).await;
     Ok(Some(id))
 }
 

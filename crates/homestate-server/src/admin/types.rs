@@ -110,6 +110,9 @@ pub struct ConnectionStatus {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct NodeStatus {
     pub id: NodeId,
+    /// Of this node's copy of the cluster map.
+    #[serde(default)]
+    pub map_version: u64,
     /// The gate decisions that this process has sent.
     pub gate_decision_count: u64,
     /// No entry waits to be applied, and no indexing, checkpoint or compaction is pending.

@@ -88,7 +88,7 @@ impl ClusterState {
 }
 
 /// Returns the running archive if it may have settings that `map` lacks.
-fn find_unrecovered_archive(map: &ClusterMap) -> Option<ArchiveSetting> {
+pub(super) fn find_unrecovered_archive(map: &ClusterMap) -> Option<ArchiveSetting> {
     decode_archive_setting(map).filter(|setting| {
         setting.phase.is_archiving()
             && (map.is_recreated() || setting.phase == ArchivePhase::Restoring)

@@ -20,12 +20,18 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use super::{ArchivePhase, ArchiveSetting, host::confirm_register, open_repository, setting::get_archive_phase};
+use super::{
+    ArchivePhase, ArchiveSetting, cluster_state::find_unrecovered_archive, host::confirm_register, open_repository,
+    setting::get_archive_phase,
+};
 use crate::{Node, NodeError, NodeResult};
 
 /// It counts from the start of the renewal. A restore waits this long after it has taken a location.
 pub(crate) const LEASE_DURATION: Duration = Duration::from_secs(3);
-/// An attempt needs a renewal that started at most this long before it, which leaves it time to send.
+/// At a slow location the lease doubles up to this. The location has the duration first, and a restore waits for it.
+const MAX_LEASE_DURATION: Duration = Duration::from_secs(48);
+/// An attempt needs a lease that lasts as long as one of [`LEASE_DURATION`] that started at most this long before it,
+/// which leaves it time to send.
 const MAX_RENEWAL_AGE: Duration = Duration::from_secs(1);
 const RENEWAL_TIMEOUT: Duration = Duration::from_secs(5);
 const RENEWAL_CONCURRENCY: usize = 16;
@@ -57,6 +63,7 @@ impl Node {
     pub(crate) async fn acquire_archive_lease(&self, household: HouseholdId) -> bool {
         if !get_archive_phase(self).is_none_or(ArchivePhase::allows_confirmation)
             || self.has_unswept_effects(household.shard)
+            || self.consensus.with_cluster_map(|map| find_unrecovered_archive(map).is_some())
         {
             return false;
         }
@@ -92,10 +99,10 @@ impl Node {
 
 /// One task does all the reads, so a location that hangs blocks a bounded number of threads.
 pub(super) async fn renew_leases(node: Arc<Node>, setting: ArchiveSetting) {
-    let (repository, mut is_failing) = (OnceCell::new(), false);
+    let (repository, mut is_failing, mut duration) = (OnceCell::new(), false, LEASE_DURATION);
     loop {
         node.archive.leases.renewal_request.notified().await;
-        let result = renew_requested_leases(&node, &setting, &repository).await;
+        let result = renew_requested_leases(&node, &setting, &repository, &mut duration).await;
         if let (false, Err(error)) = (std::mem::replace(&mut is_failing, result.is_err()), result) {
             tracing::error!(%error, "cannot confirm that no restore has replaced this cluster; its webhooks wait");
         }
@@ -109,23 +116,35 @@ async fn renew_requested_leases(
     node: &Node,
     setting: &ArchiveSetting,
     repository: &OnceCell<Repository>,
+    duration: &mut Duration,
 ) -> NodeResult<()> {
     let leases = &node.archive.leases;
     let shards = std::mem::take(&mut *leases.requested_shards.lock());
     let repository = repository.get_or_try_init(|| open_repository(&setting.location)).await?;
-    let expiry = LeaseExpiry::compute_from_now(LEASE_DURATION);
+    let (started_at, current_duration) = (Instant::now(), *duration);
+    let expiry = LeaseExpiry::compute_from_now(current_duration);
     let record = &confirm_register(node, repository, setting).shared();
     let checks = futures::stream::iter(shards).map(|shard| async move {
         let generation = node.storage.get_shard_status(shard).generation;
         tokio::try_join!(record.clone(), homestate_backup::check_generation(repository, shard, generation).err_into())?;
         // An empty mount point has no later generation either.
         repository.check_mounted().await?;
-        if expiry.has_passed() {
-            return Err(NodeError::Unavailable(format!("the location did not answer within {LEASE_DURATION:?}")));
-        }
         let session = ArchiveSession { archive_id: setting.id, generation };
-        leases.renewals.send_modify(|renewals| _ = renewals.insert(shard, (session, expiry)));
-        Ok(())
+        if !expiry.has_passed() {
+            leases.renewals.send_modify(|renewals| _ = renewals.insert(shard, (session, expiry)));
+        }
+        NodeResult::Ok(())
     });
-    checks.buffer_unordered(RENEWAL_CONCURRENCY).collect::<Vec<_>>().await.into_iter().collect()
+    checks.buffer_unordered(RENEWAL_CONCURRENCY).collect::<Vec<_>>().await.into_iter().collect::<NodeResult<()>>()?;
+    let has_expired = expiry.has_passed();
+    // The rest of the lease must suffice for a start record and a connection.
+    if started_at.elapsed() > current_duration * 2 / 3 && current_duration < MAX_LEASE_DURATION {
+        repository.announce_lease(current_duration * 2).await?;
+        *duration = current_duration * 2;
+        tracing::warn!(?duration, "the backup location is slow; lengthened the lease under which webhooks leave");
+    }
+    match has_expired {
+        true => Err(NodeError::Unavailable(format!("the location did not answer within {current_duration:?}"))),
+        false => Ok(()),
+    }
 }

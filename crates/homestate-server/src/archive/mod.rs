@@ -63,7 +63,7 @@ pub(crate) use self::{
     predecessor::succeed_cluster,
     setting::{
         get_cluster_archive, get_cluster_id, get_running_archive, has_sealed_directory, may_lack_enrollments,
-        read_archive_setting, record_lost_enrollments, recover_cluster_id, set_sealed_directory,
+        read_archive_setting, record_lost_enrollments, recover_cluster_id, set_sealed_directory, try_confirm_map,
     },
     supervisor::{PING_TIMEOUT, end_outdated_session, supervise_archive},
 };

@@ -162,8 +162,13 @@ pub(crate) fn get_running_archive(node: &Node) -> Option<ArchiveSetting> {
 
 /// Returns the current setting or, while the metadata group has no leader, this node's copy.
 pub(crate) async fn read_archive_setting(node: &Node) -> Option<ArchiveSetting> {
-    let _ = timeout(METADATA_TIMEOUT, node.consensus.change_cluster(ClusterChange::Read)).await;
+    try_confirm_map(node).await;
     node.get_archive_setting()
+}
+
+/// Reports whether the metadata group has confirmed this node's map in time.
+pub(crate) async fn try_confirm_map(node: &Node) -> bool {
+    matches!(timeout(METADATA_TIMEOUT, node.consensus.change_cluster(ClusterChange::Read)).await, Ok(Ok(_)))
 }
 
 /// Returns a current map. With `command`, it fails if another command has started, stopped or moved the archive since.

@@ -93,6 +93,7 @@ fn open_session(node: &Arc<Node>, identity: DeviceIdentity, connection: Box<Conn
     let refusal = match node.check_serving(household.shard) {
         Ok(()) if node.is_drill() => Some(CloseReason::Unavailable),
         Ok(()) => node.storage.is_deleted(household).then_some(CloseReason::HouseholdDeleted),
+        Err(_) if node.awaits_restore() => Some(CloseReason::UnknownHousehold),
         Err(_) => Some(CloseReason::Unavailable),
     };
     if refusal.is_some() && node.get_led_term(household.shard).is_some() {

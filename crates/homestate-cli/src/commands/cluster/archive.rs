@@ -3,6 +3,7 @@
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
 use homestate_server::{
     admin::{AdminClient, ArchiveStatus, ArchiveStopped, CompleteAbandonment, Done, Method},
     launcher::ClusterDirectory,
@@ -96,12 +97,25 @@ pub async fn run_command(command: Command) -> Result<Output> {
     }
 }
 
+/// Returns a confirmed status or, if no node reaches the metadata group, that of the node with the latest map.
 pub(super) async fn get_archive_status(client: &AdminClient) -> Result<ArchiveStatus> {
-    Ok(client.call(Method::GET, "/v1/admin/archive", &()).await?)
+    const PATH: &str = "/v1/admin/archive";
+    let status: ArchiveStatus = client.call(Method::GET, PATH, &()).await?;
+    if status.is_confirmed {
+        return Ok(status);
+    }
+    let cluster = client.get_cluster_status().await?;
+    let (client, nodes) = (client.with_members(&cluster), cluster.nodes.iter().filter(|node| node.up && !node.revoked));
+    let replies = join_all(nodes.map(|node| client.call_node::<ArchiveStatus>(node.id, Method::GET, PATH, &()))).await;
+    let get_rank = |status: &ArchiveStatus| (status.is_confirmed, status.map_version);
+    Ok(replies.into_iter().flatten().fold(status, |best, other| std::cmp::max_by_key(other, best, get_rank)))
 }
 
 async fn show_archive(cluster: ClusterArgs) -> Result<Output> {
     let status = get_archive_status(&cluster.build_client()?).await?;
+    if !status.is_confirmed {
+        eprintln!("warning: no node reaches the metadata group, so a later command may have changed this");
+    }
     let text = match &status.location {
         _ if status.replaced => "A restore has replaced this cluster. It confirms nothing further.".to_owned(),
         _ if status.drill => "This cluster is a drill. It refuses devices, webhooks and backups.".to_owned(),
@@ -129,17 +143,29 @@ async fn move_archive(args: BackupArgs, new_lineage: bool) -> Result<Output> {
 async fn stop_archive(cluster: ClusterArgs, new_lineage: bool) -> Result<Output> {
     let directory = cluster.open_directory()?;
     let client = directory.build_admin_client()?;
-    let stopped = match new_lineage {
+    let (stopped, stalled_shards) = match new_lineage {
         true => abandon_archive(&directory, &client).await?,
         false => {
-            client.begin_command().await?.with_adaptive_timeout().call(Method::DELETE, "/v1/admin/archive", &()).await?
+            let client = client.begin_command().await?.with_adaptive_timeout();
+            (client.call(Method::DELETE, "/v1/admin/archive", &()).await?, Vec::new())
         }
     };
-    Ok(Output::new(&stopped, "The cluster has no archive now. The next backup starts one."))
+    let mut output = Output::new(&stopped, "The cluster has no archive now. The next backup starts one.");
+    if !stalled_shards.is_empty() {
+        eprintln!(
+            "error: shards {stalled_shards:?} have no reachable quorum, and may accept the earlier service token and \
+             send webhooks until they are back or restored"
+        );
+        output.exit_code = 1;
+    }
+    Ok(output)
 }
 
-/// Begins a new lineage in a running cluster.
-pub(super) async fn abandon_archive(directory: &ClusterDirectory, client: &AdminClient) -> Result<ArchiveStopped> {
+/// Begins a new lineage in a running cluster. The result includes the stalled shards, which may not know of it yet.
+pub(super) async fn abandon_archive(
+    directory: &ClusterDirectory,
+    client: &AdminClient,
+) -> Result<(ArchiveStopped, Vec<u32>)> {
     let (pending, command) = (directory.draw_lineage()?, client.begin_command().await?.with_adaptive_timeout());
     let stopped = command.call(Method::POST, "/v1/admin/archive/abandon", &pending.lineage).await?;
     report_new_lineage(pending.commit(false)?);
@@ -150,7 +176,7 @@ pub(super) async fn abandon_archive(directory: &ClusterDirectory, client: &Admin
     let completion =
         CompleteAbandonment { id: pending.lineage.id, service_token_hash: None, stalled_shards: status.stalled_shards };
     command.call::<Done>(Method::POST, "/v1/admin/archive/abandon/complete", &completion).await?;
-    Ok(stopped)
+    Ok((stopped, completion.stalled_shards))
 }
 
 pub(super) fn report_new_lineage(token_file: &str) {

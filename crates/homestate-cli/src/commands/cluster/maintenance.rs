@@ -9,11 +9,7 @@ use homestate_server::{
 };
 use serde_json::json;
 
-use super::{
-    ClusterArgs, NodeArgs,
-    archive::{archive_directory, get_archive_status},
-    status::wait_for_status,
-};
+use super::{ClusterArgs, NodeArgs, archive::archive_directory, status::wait_for_status};
 use crate::output::Output;
 
 const CLOCK_TIMEOUT_S: u32 = 5;
@@ -121,7 +117,7 @@ pub async fn replace_device_issuer(args: ReplaceIssuerArgs) -> Result<Output> {
     let mut directory = args.cluster.open_directory()?;
     ensure!(
         args.lock_out_unknown_devices
-            || !get_archive_status(&directory.build_admin_client()?).await?.may_lack_enrollments,
+            || !directory.build_admin_client()?.get_configuration().await?.may_lack_enrollments,
         "a restore may have lost the enrollment of devices, and a new issuer locks out those that have not connected \
          since; accept that with --lock-out-unknown-devices"
     );

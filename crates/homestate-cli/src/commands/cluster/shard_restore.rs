@@ -45,6 +45,7 @@ pub(super) async fn restore_stalled_shards(directory: &ClusterDirectory, args: &
     let nodes: Vec<_> = status.nodes.iter().filter(|node| !node.revoked).map(|node| (node.id, node.up)).collect();
     let reports = futures::future::join_all(nodes.iter().map(|(node, _)| client.get_node_status(*node))).await;
     let (mut up_nodes, mut replicas) = (Vec::new(), BTreeMap::<u32, Vec<(NodeId, ReplicaStatus)>>::new());
+    let mut map_versions = BTreeMap::new();
     for ((node, is_up), report) in nodes.into_iter().zip(reports) {
         let report = match report {
             Err(_) if !is_up || stalled_shards.is_empty() => continue,
@@ -53,6 +54,7 @@ pub(super) async fn restore_stalled_shards(directory: &ClusterDirectory, args: &
             })?,
         };
         up_nodes.push(report.id);
+        map_versions.insert(report.id, report.map_version);
         let has_state = |replica: &ReplicaStatus| replica.role != ReplicaRole::Damaged && !replica.is_witness;
         for replica in report.replicas.into_iter().filter(has_state) {
             let has_quorum = replica.ready_voters.len() > replica.voters.len() / 2;
@@ -91,8 +93,12 @@ pub(super) async fn restore_stalled_shards(directory: &ClusterDirectory, args: &
     );
     // The metadata group goes first, because the others' restores read the cluster map.
     for &shard in stalled_shards.iter().rev() {
-        let best = replicas.get(&shard).and_then(|survivors| select_survivor(survivors));
-        recreate_group(client, shard, best.map_or(up_nodes.clone(), |node| vec![node])).await?;
+        let survivors = replicas.get(&shard).map_or(&[][..], Vec::as_slice);
+        let candidates = match shard {
+            METADATA_SHARD => select_metadata_nodes(survivors, &map_versions),
+            _ => select_survivor(survivors).map_or(up_nodes.clone(), |node| vec![node]),
+        };
+        recreate_group(client, shard, candidates).await?;
     }
     let client = &if args.reset_credentials {
         directory.reset_credentials(client).await?;
@@ -180,6 +186,14 @@ fn select_survivor(survivors: &[(NodeId, ReplicaStatus)]) -> Option<NodeId> {
     best.map(|(node, _)| *node)
 }
 
+/// Every node has the metadata group's state, and one without a replica may have a later map than the surviving replicas.
+fn select_metadata_nodes(survivors: &[(NodeId, ReplicaStatus)], map_versions: &BTreeMap<NodeId, u64>) -> Vec<NodeId> {
+    let is_latest = |node: &NodeId| map_versions.get(node) == map_versions.values().max();
+    let latest_replicas = Vec::from_iter(survivors.iter().filter(|(node, _)| is_latest(node)).cloned());
+    let list_latest_nodes = || map_versions.keys().copied().filter(is_latest).collect();
+    select_survivor(&latest_replicas).map_or_else(list_latest_nodes, |node| vec![node])
+}
+
 /// Uses the first of `nodes` that accepts. The start depends on `shard`, which spreads the restores.
 async fn recreate_group(client: &AdminClient, shard: u32, mut nodes: Vec<NodeId>) -> Result<()> {
     let start_index = shard as usize % nodes.len();
@@ -199,23 +213,34 @@ async fn recreate_group(client: &AdminClient, shard: u32, mut nodes: Vec<NodeId>
 mod tests {
     use super::*;
 
+    /// Returns the replicas of nodes 1 and 2. Each of `logs` is a last term, a last index and an applied index.
+    fn build_survivors(logs: [(u64, u64, u64); 2]) -> Vec<(NodeId, ReplicaStatus)> {
+        let replicas = logs.map(|(last_term, last_index, applied_index)| {
+            let status = json!({
+                "shard": 0, "role": ReplicaRole::Follower, "term": 3, "last_index": last_index,
+                "applied_index": applied_index, "log_bytes": 0, "voters": [], "learners": [], "previous_voters": [],
+                "stored_bytes": 0, "request_count": 0,
+                "ready_voters": [], "is_changing_membership": false, "damaged_part_count": 0, "is_restoring": false,
+                "is_moving_leadership": false, "witnesses": [], "is_witness": false, "target_count": 3,
+                "last_term": last_term,
+            });
+            serde_json::from_value::<ReplicaStatus>(status).unwrap()
+        });
+        Vec::from_iter((1..).zip(replicas))
+    }
+
     #[test]
     fn survivor_with_the_latest_log_is_selected() {
-        let select = |logs: [(u64, u64, u64); 2]| {
-            let replicas = logs.map(|(last_term, last_index, applied_index)| {
-                let status = json!({
-                    "shard": 0, "role": ReplicaRole::Follower, "term": 3, "last_index": last_index,
-                    "applied_index": applied_index, "log_bytes": 0, "voters": [], "learners": [], "previous_voters": [],
-                    "stored_bytes": 0, "request_count": 0,
-                    "ready_voters": [], "is_changing_membership": false, "damaged_part_count": 0, "is_restoring": false,
-                    "is_moving_leadership": false, "witnesses": [], "is_witness": false, "target_count": 3,
-                    "last_term": last_term,
-                });
-                serde_json::from_value::<ReplicaStatus>(status).unwrap()
-            });
-            select_survivor(&Vec::from_iter((1..).zip(replicas)))
-        };
-        assert_eq!(select([(2, 11, 9), (2, 10, 10)]), Some(1));
-        assert_eq!(select([(3, 10, 9), (2, 20, 9)]), Some(1));
+        assert_eq!(select_survivor(&build_survivors([(2, 11, 9), (2, 10, 10)])), Some(1));
+        assert_eq!(select_survivor(&build_survivors([(3, 10, 9), (2, 20, 9)])), Some(1));
+    }
+
+    #[test]
+    fn metadata_group_continues_on_a_node_with_the_latest_map() {
+        let survivors = build_survivors([(2, 11, 9), (2, 10, 10)]);
+        let select = |versions: [u64; 4]| select_metadata_nodes(&survivors, &(1..).zip(versions).collect());
+        assert_eq!(select([7, 7, 7, 7]), [1]);
+        assert_eq!(select([6, 7, 7, 7]), [2]);
+        assert_eq!(select([6, 6, 7, 7]), [3, 4]);
     }
 }

@@ -294,7 +294,7 @@ async fn deletions_settings_later_households_and_added_shards_survive_a_restore(
     }
 
     erase_cluster(&mut cluster).await;
-    assert_eq!(cluster.connect(1, deleted, 1).await.wait_for_close().await, Some(CloseReason::Unavailable));
+    assert_eq!(cluster.connect(1, deleted, 1).await.wait_for_close().await, Some(CloseReason::UnknownHousehold));
     let restore = expect_success(&format!("cluster restore {}", location.option), &directory).await;
     assert_eq!(restore["restored_count"], customers.len());
     wait_until("escrow is revoked", async || cluster.admin.get_cluster_status().await.unwrap().escrow_revoked).await;

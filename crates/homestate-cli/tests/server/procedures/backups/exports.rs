@@ -364,3 +364,26 @@ async fn export_applies_the_erasures_of_later_locations_or_fails() {
     let (exit_code, lines) = run_export(&cluster, households[1], &options).await;
     assert!(exit_code == Some(1) && lines.contains("could return erased values"), "{lines}");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn export_omits_a_deleted_scope_whose_name_is_in_use_again() {
+    let (cluster, location, root) = (start_single_shard().await, Location::create(), TempDir::new().unwrap());
+    let household = cluster.create_household().await;
+    join_device(&cluster.admin, household, root.path()).await.close().await;
+    location.back_up(&cluster).await;
+    for arguments in
+        ["scope create trip", "scope delete trip --yes", "scope create trip", "put plan kept --scope trip", "sync"]
+    {
+        let mut command = tokio::process::Command::new(PROGRAM);
+        command.args(arguments.split(' ')).arg("--dir").arg(root.path()).env("XDG_STATE_HOME", location.root.path());
+        let output = command.output().await.unwrap();
+        assert!(output.status.success(), "{arguments}: {output:?}");
+    }
+    wait_until("the export has the second scope", async || {
+        let options = format!("--at {} --scope trip", jiff::Timestamp::now().as_millisecond());
+        let (_, lines) = run_export(&cluster, household, &options).await;
+        assert!(!lines.contains("several scopes"), "{lines}");
+        lines.contains("kept")
+    })
+    .await;
+}

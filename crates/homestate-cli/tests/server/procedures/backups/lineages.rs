@@ -260,3 +260,26 @@ async fn recovered_directory_has_no_token_that_a_partial_directory_has_revoked()
     assert_eq!(run_at(&restored, "restore", &location).await["snapshot_count"], 0);
     assert_eq!(get_rule(&restored, household).await, "kept");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn drill_can_be_repeated_while_the_archive_advances() {
+    let (cluster, location) = (start_single_shard().await, Location::create());
+    let household = cluster.create_household().await;
+    location.back_up(&cluster).await;
+    let drill = cluster.start_successor().await;
+    assert_eq!(run_at(&drill, "restore --drill", &location).await["restored_count"], 1);
+    put_rule(&cluster, 1, household, "later").await;
+    assert_eq!(run_at(&drill, "restore --drill", &location).await["existing_count"], 1);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn isolated_node_does_not_answer_for_the_archive() {
+    let (cluster, [first, second]) = (start_single_shard().await, [(); 2].map(|()| Location::create()));
+    first.back_up(&cluster).await;
+    super::super::commands::partition_nodes(&cluster, &[3]).await;
+    wait_for_success(&cluster, &format!("cluster move-archive {}", second.option)).await;
+    let commands = (0..12).map(|_| expect_success("cluster show-archive", cluster.get_path()));
+    for status in futures::future::join_all(commands).await {
+        assert_eq!(status["location"], json!(second.path));
+    }
+}

@@ -258,3 +258,16 @@ async fn metadata_restore_takes_the_cluster_id_through_the_survivor() {
         assert_eq!(expect_success(RESTORE, cluster.get_path()).await["restored_count"], 1);
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restore_waits_for_a_lease_that_a_slow_location_has_lengthened() {
+    let (mut cluster, location) = (start_single_shard().await, Location::create());
+    location.back_up(&cluster).await;
+    erase_cluster(&mut cluster).await;
+    let (leases, duration) = (location.path.join("homestate-v2/leases"), Duration::from_secs(12));
+    fs::create_dir_all(&leases).unwrap();
+    fs::write(leases.join(format!("{:016x}", duration.as_millis())), "").unwrap();
+    let started_at = std::time::Instant::now();
+    run_at(&cluster, "restore --take-over", &location).await;
+    assert!(started_at.elapsed() >= duration);
+}

@@ -207,3 +207,19 @@ async fn shard_restore_with_an_archive_keeps_an_unfinished_rotation_of_the_provi
     expect_success(RESTORE, cluster.get_path()).await;
     assert_eq!(cluster.admin.get_configuration().await.unwrap().provisioning_tokens.len(), 2);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn backup_prints_the_recovery_key_only_if_it_holds_the_directory() {
+    let (cluster, location) = (start_single_shard().await, Location::create());
+    let outdated_directory = copy_operator_files(&cluster);
+    // This copy has the recovery key and an outdated issuer, so it cannot be stored.
+    let mut current = ClusterDirectory::open(cluster.get_path()).unwrap();
+    current.replace_device_issuer().await.unwrap();
+    for (directory, is_stored) in [(outdated_directory.path(), false), (cluster.get_path(), true)] {
+        let mut command = tokio::process::Command::new(PROGRAM);
+        command.args(["cluster", "backup", "--location"]).arg(&location.path).arg("--cluster").arg(directory);
+        let output = String::from_utf8(command.output().await.unwrap().stdout).unwrap();
+        assert_eq!(output.contains("Backups hold the cluster directory"), is_stored, "{output}");
+        assert_eq!(recover_directory(&cluster, &location, false).await.is_ok(), is_stored);
+    }
+}

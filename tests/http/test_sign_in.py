@@ -473,7 +473,6 @@ def test_shard_restore_does_not_revert_a_setting_of_the_admin_api(tmp_path: Path
         wait_until(lambda: send_auth_setting(stalled, jwks, issuer))
         if has_survivor_missed_it:
             stalled.run_command("cluster", "backup", "--location", location)
-            assert json.loads((stalled.directory / "sign-in.json").read_text())["auth"]["issuer"] == issuer
         else:
             wait_until(lambda: home.list_statuses(home.gisela) == {401})
             wait_until(lambda: stalled.run_command("cluster", "status")["healthy"])
@@ -509,8 +508,13 @@ def test_shard_restore_revives_no_credential_that_the_survivor_has(
             stalled.run_command("cluster", "rotate-token", "provisioning", "--finish")
         lose_quorum(stalled, tmp_path, processes)
         arguments = ["cluster", "restore", "--stalled-shards", *([] if has_archive else ["--no-archive"])]
-        assert "--reset-credentials" in stalled.run_command(*arguments, exit_code=1)["error"]
-        stalled.run_command(*arguments, "--reset-credentials")
+        if change == "provisioning":
+            assert "--reset-credentials" in stalled.run_command(*arguments, exit_code=1)["error"]
+            arguments.append("--reset-credentials")
+        stalled.run_command(*arguments)
+        if not has_archive:
+            assert home.list_statuses(home.gisela) == home.list_statuses(home.sign_token(iss=issuer)) == {401}
+            set_auth(stalled, jwks, issuer=issuer)
 
         path = "/v1/admin/household-ids"
         assert stalled.list_statuses(stalled.read_token("provisioning"), "POST", path) == {200}

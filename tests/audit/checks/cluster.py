@@ -16,8 +16,7 @@ def check_household_is_never_denied(history: History) -> Violations:
     for error in history.events["error"]:
         is_denial = error["status"] == 401 or error["status"] == 404 and "household" in error["detail"]
         if error["replica"] == CLOUD and is_denial and "JWT" not in error["detail"]:
-            if not history.is_cluster_empty(error):
-                yield f"{describe_event(error)} got {error['status']}: {error['detail']}"
+            yield f"{describe_event(error)} got {error['status']}: {error['detail']}"
 
 
 def check_intact_stores_do_not_fail(history: History) -> Violations:

@@ -126,10 +126,6 @@ class History:
     def is_near_restore(self, start: float, end: float) -> bool:
         return any(start <= restore["end"] + 1 and end >= restore["start"] - 5 for restore in self.events["restore"])
 
-    def is_cluster_empty(self, event: Event) -> bool:
-        """Returns whether the operator had bootstrapped a new cluster, and not yet restored it."""
-        return any(has_overlap(event, interval) for interval in self.events["empty_cluster"])
-
     def is_interval_waived(self, replica: str, start: float, end: float, fault: str | None = None) -> bool:
         """An override waives the finality of what the cloud has lost, and `replica` too, by `fault` if it is given."""
         is_overridden = any(override["time"] > end for override in self.events["override"])

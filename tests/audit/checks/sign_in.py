@@ -16,5 +16,4 @@ def check_removed_members_are_refused(history: History) -> Violations:
 def check_valid_tokens_are_accepted(history: History) -> Violations:
     for error in history.events["error"]:
         if error["replica"] == CLOUD and error["status"] == 401 and "JWT" in error["detail"]:
-            if not history.is_cluster_empty(error):
-                yield f"{describe_event(error)} got 401: {error['detail']}"
+            yield f"{describe_event(error)} got 401: {error['detail']}"

@@ -238,10 +238,11 @@ async fn a_pack_that_is_mostly_superseded_is_reclaimed() {
     shard.check_restore(&[]).await;
 }
 
-/// Keeps the size and the modification time, as a failing medium does.
-fn flip_bit(path: &PathBuf, offset: usize) {
+/// Damages the largest of `paths`. It keeps the size and the modification time, as a failing medium does.
+fn flip_bit(paths: Vec<PathBuf>) {
+    let path = paths.iter().max_by_key(|path| path.metadata().unwrap().len()).unwrap();
     let (modified_at, mut content) = (path.metadata().unwrap().modified().unwrap(), fs::read(path).unwrap());
-    content[offset] ^= 1;
+    content[1_000] ^= 1;
     fs::write(path, content).unwrap();
     fs::File::options().write(true).open(path).unwrap().set_modified(modified_at).unwrap();
 }
@@ -251,7 +252,7 @@ async fn next_backup_of_a_small_shard_replaces_a_pack_or_an_index_with_a_flipped
     for directory_name in ["data", "indexes"] {
         let mut shard = Shard::create(1_200, 200);
         shard.node.back_up().await;
-        flip_bit(&shard.list_objects(directory_name)[0], 1_000);
+        flip_bit(shard.list_objects(directory_name));
         shard.node.back_up().await;
         shard.check_restore(&[]).await;
     }
@@ -263,7 +264,7 @@ async fn prune_leaves_no_large_shard_with_only_backups_that_share_a_damaged_pack
         let mut shard = Shard::create(48, 200_000);
         for index in 0..2 * keep_count + 1 {
             if index == keep_count + 1 {
-                flip_bit(&shard.list_objects("data")[0], 1_000);
+                flip_bit(shard.list_objects("data"));
             }
             shard.node.back_up().await;
             shard.node.prune_backups(keep_count).await;
@@ -278,7 +279,7 @@ async fn prune_to_fewer_backups_reads_the_packs_that_no_kept_backup_has_read() {
     for _ in 0..4 {
         shard.node.back_up().await;
     }
-    flip_bit(&shard.list_objects("data")[0], 1_000);
+    flip_bit(shard.list_objects("data"));
     assert!(shard.node.back_up().await.1 < 10_000, "a backup between two scrubs reads and replaces no pack");
     let result = prune_backups(&shard.node.repository, shard.node.cluster, 1, BackupId::MAX).await;
     assert!(matches!(result, Err(BackupError::Damaged { .. })), "{result:?}");

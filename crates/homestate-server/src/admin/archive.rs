@@ -33,11 +33,10 @@ const WAIVER_READ_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub async fn get_archive_status(State(node): State<Arc<Node>>) -> NodeResult<Json<ArchiveStatus>> {
     let is_confirmed = try_confirm_map(&node).await;
-    let (map_version, setting) = (node.consensus.get_cluster_map().version, node.get_archive_setting());
+    let setting = node.get_archive_setting();
     let phase = setting.as_ref().map(|setting| setting.phase);
     Ok(Json(ArchiveStatus {
         is_confirmed,
-        map_version,
         last_archive_id: setting.as_ref().map(|setting| setting.id),
         location: setting.filter(|setting| setting.phase.is_archiving()).map(|setting| setting.location),
         restoring: phase.is_some_and(ArchivePhase::is_restoring),

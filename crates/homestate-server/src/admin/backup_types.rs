@@ -280,9 +280,6 @@ pub struct ArchiveStatus {
     /// False if the node has not reached the metadata group, and so may have missed a change.
     #[serde(default)]
     pub is_confirmed: bool,
-    /// Of the cluster map that the other fields are from.
-    #[serde(default)]
-    pub map_version: u64,
     /// Null if the cluster has no archive.
     pub location: Option<String>,
     /// A restore of the cluster has started and not finished.

@@ -54,14 +54,11 @@ def restore_from_archive(cluster: Cluster, is_complete: bool, generator: Random)
         location.unlink()
         unmounted.rename(location)
     start_empty_nodes(cluster, nodes)
-    start, is_bootstrapped = get_time(), is_complete and generator.random() < 0.3
-    if is_bootstrapped:
+    if is_complete and generator.random() < 0.3:
         # A restore needs no bootstrap, but must also work after one.
         runner.require_admin_command("cluster", "bootstrap")
         cluster.wait_until_healthy("the bootstrap of an empty cluster")
     run_restore_command(cluster, "--location", location, *["--stalled-shards"] * (not is_complete))
-    if is_bootstrapped:
-        runner.record_event("empty_cluster", start=start, end=get_time())
 
 
 def wait_for_hold(cluster: Cluster, household_id: str, may_override: bool) -> None:

@@ -97,7 +97,7 @@ pub async fn run_command(command: Command) -> Result<Output> {
     }
 }
 
-/// Returns a confirmed status or, if no node reaches the metadata group, that of the node with the latest map.
+/// Returns a confirmed status or, if no node reaches the metadata group, that of a node that knows the latest archive.
 pub(super) async fn get_archive_status(client: &AdminClient) -> Result<ArchiveStatus> {
     const PATH: &str = "/v1/admin/archive";
     let status: ArchiveStatus = client.call(Method::GET, PATH, &()).await?;
@@ -107,7 +107,7 @@ pub(super) async fn get_archive_status(client: &AdminClient) -> Result<ArchiveSt
     let cluster = client.get_cluster_status().await?;
     let (client, nodes) = (client.with_members(&cluster), cluster.nodes.iter().filter(|node| node.up && !node.revoked));
     let replies = join_all(nodes.map(|node| client.call_node::<ArchiveStatus>(node.id, Method::GET, PATH, &()))).await;
-    let get_rank = |status: &ArchiveStatus| (status.is_confirmed, status.map_version);
+    let get_rank = |status: &ArchiveStatus| (status.is_confirmed, status.last_archive_id);
     Ok(replies.into_iter().flatten().fold(status, |best, other| std::cmp::max_by_key(other, best, get_rank)))
 }
 

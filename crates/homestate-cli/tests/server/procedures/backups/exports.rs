@@ -372,7 +372,7 @@ async fn export_omits_a_deleted_scope_whose_name_is_in_use_again() {
     join_device(&cluster.admin, household, root.path()).await.close().await;
     location.back_up(&cluster).await;
     for arguments in
-        ["scope create trip", "scope delete trip --yes", "scope create trip", "put plan kept --scope trip", "sync"]
+        ["scope create trip", "scope delete trip", "scope create trip", "put plan kept --scope trip", "sync"]
     {
         let mut command = tokio::process::Command::new(PROGRAM);
         command.args(arguments.split(' ')).arg("--dir").arg(root.path()).env("XDG_STATE_HOME", location.root.path());

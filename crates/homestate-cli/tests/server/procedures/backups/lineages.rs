@@ -283,3 +283,32 @@ async fn isolated_node_does_not_answer_for_the_archive() {
         assert_eq!(status["location"], json!(second.path));
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn waiver_fails_while_a_shard_is_stalled() {
+    let nodes = ClusterOptions::for_loopback(5, None).unwrap().nodes;
+    let mut cluster = Cluster::start_with(|options| (options.nodes, options.shard_count) = (nodes, Some(1))).await;
+    let (mut metadata_nodes, mut other_nodes) = (Vec::new(), Vec::new());
+    for node in 1..=5 {
+        let replicas = cluster.admin.get_node_status(node).await.unwrap().replicas;
+        let has_metadata = replicas.iter().any(|replica| replica.shard == homestate_server::admin::METADATA_SHARD);
+        if has_metadata { &mut metadata_nodes } else { &mut other_nodes }.push(node);
+    }
+    let (path, targets) = ("/v1/admin/cluster/shards/0/targets", [other_nodes[0], other_nodes[1], metadata_nodes[0]]);
+    let client = cluster.admin.begin_command().await.unwrap();
+    client.call::<Value>(Method::PUT, path, &json!({"nodes": targets})).await.unwrap();
+    wait_until("the shard has moved", async || {
+        let status = cluster.admin.get_cluster_status().await.unwrap();
+        status.healthy && status.nodes.iter().all(|node| !other_nodes.contains(&node.id) || node.replica_count > 0)
+    })
+    .await;
+    other_nodes.iter().for_each(|node| cluster.processes.kill_node(*node).unwrap());
+    wait_until("the shard is stalled", async || {
+        cluster.admin.get_cluster_status().await.unwrap().stalled_shards == [0]
+    })
+    .await;
+    let old_token = read_service_token(&cluster);
+    let (exit_code, document) = cluster.run_command("cluster stop-archive --new-lineage").await;
+    assert!(exit_code == 1 && document["marked"] == false, "{document}");
+    assert_ne!(read_service_token(&cluster), old_token);
+}

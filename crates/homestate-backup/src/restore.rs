@@ -64,7 +64,7 @@ pub struct RestoreReport {
 impl RestoreReport {
     fn count_restored(&mut self, household: HouseholdId, source: RestoreSource) {
         self.restored_count += u64::from(!is_directory(household));
-        self.snapshot_count += u64::from(!is_directory(household) && source == RestoreSource::Snapshot);
+        self.snapshot_count += u64::from(!is_directory(household) && source != RestoreSource::ArchiveEnd);
     }
 }
 
@@ -328,9 +328,10 @@ pub async fn restore_household(
         let generation =
             take_generation(repository, target, kind, get_generation_bound(target)?, Some(household)).await?;
         // A damaged log, or one without an archive, lost its last writes with the deletion, so every device is awaited.
-        let restore = (generation, RestoreSource::Snapshot);
+        let source = if report.gaps.is_empty() { RestoreSource::DeletedLog } else { RestoreSource::Snapshot };
+        let restore = (generation, source);
         rebuild_households(repository, target, vec![(household, image)], RestoreStep::Begin, restore).await?;
-        report.count_restored(household, RestoreSource::Snapshot);
+        report.count_restored(household, source);
     }
     let head = storage.get_household(household).map_or(0, |household| household.get_head().position);
     target.wait_until_archived(household, head).await.map(|()| report)
@@ -508,7 +509,7 @@ async fn is_replica_current(
         let is_current = match source {
             // A longer log may end in entries that were never committed.
             RestoreSource::ArchiveEnd => household.lock_for_query()?.contains_cursor(head)?,
-            RestoreSource::Snapshot => household.get_head().position >= head.position,
+            RestoreSource::Snapshot | RestoreSource::DeletedLog => household.get_head().position >= head.position,
         };
         // Damage must show while the image can replace the log, because the shard has no other replica.
         let mut reader = IncrementReader::new(0, true);

@@ -32,6 +32,9 @@ pub enum RestoreSource {
     ArchiveEnd,
     /// A backup without a continuous archive, or with one that was stopped. Every enrolled device is awaited.
     Snapshot,
+    /// The whole log of a household that was deleted. Every enrolled device is awaited, and no webhook has left that the
+    /// log lacks.
+    DeletedLog,
 }
 
 /// One store of a device. A copy of a store is another holder.
@@ -101,7 +104,8 @@ impl RestoreState {
             Input::Override => true,
             _ => !self.is_held() && !self.missing_reports.is_empty(),
         };
-        let awaits_placeholders = matches!(input, Input::Begin { source: RestoreSource::Snapshot, .. });
+        let awaits_placeholders =
+            matches!(input, Input::Begin { source: RestoreSource::Snapshot | RestoreSource::DeletedLog, .. });
         match input {
             Input::Begin { id, source, position, now_ms, active_stores } => {
                 assert!(id > self.id, "restore {id:?} does not follow {:?}", self.id);
@@ -110,7 +114,7 @@ impl RestoreState {
                 }
                 (self.id, self.start_time_ms) = (id, now_ms);
                 self.missing_reports.extend(active_stores.into_iter().map(|store| (store, MissingReport::Awaited)));
-                if source == RestoreSource::Snapshot {
+                if source != RestoreSource::ArchiveEnd {
                     self.known_devices = Some(BTreeSet::new());
                 }
             }

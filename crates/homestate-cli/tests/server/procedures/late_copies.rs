@@ -60,6 +60,7 @@ async fn late_start_of_a_restore_replaces_no_later_archive() {
     cluster.processes.wait_until_healthy().await.unwrap();
     let arguments = format!("cluster restore --take-over {}", old_location.option);
     let request = hold_request(&cluster, &arguments, "/restores/start").await;
+    expect_success("cluster bootstrap --without-restore", cluster.get_path()).await;
     new_location.back_up(&cluster).await;
     assert_ne!(deliver_request(&cluster, &request).await, 200);
     assert_eq!(get_archive_location(&cluster).await, new_location.path.to_str().unwrap());

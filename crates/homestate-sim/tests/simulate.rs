@@ -335,3 +335,12 @@ fn private_scopes_reach_no_outsider() {
         }
     }
 }
+
+#[test]
+fn decisions_and_webhooks_follow_the_terms_of_their_moment() {
+    let summary = run_seeds(0, 24, 2, &Options { contracts: true, ..Options::default() });
+    assert_eq!(summary.violation_count, 0, "{:#?}", summary.failures);
+    for name in ["cancelled", "expired", "policy", "dependent.committed", "dependent.stale_read", "forbidden_webhook"] {
+        assert!(summary.counts.contains_key(&format!("contract.checked.{name}")), "{name}");
+    }
+}

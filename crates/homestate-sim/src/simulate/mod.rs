@@ -8,6 +8,7 @@ mod archive;
 mod audits;
 mod cloud;
 mod cluster;
+mod contracts;
 mod damage;
 mod damaged_writes;
 mod destroyed_actions;
@@ -67,6 +68,8 @@ pub use self::{kinds::Kind, scopes::Leak};
 const MAX_LISTED_FAILURE_COUNT: usize = 100;
 /// One seed in this many also runs the scenario of the links, which simulates minutes.
 const LINK_SEED_INTERVAL: u64 = 16;
+/// One seed in this many also runs the scenario of changing contracts.
+const CONTRACT_SEED_INTERVAL: u64 = 8;
 /// One seed in this many runs a second time: with [`Kind::Policy`] if `all_features` is set, or else with [`Kind::Scopes`].
 const SECOND_RUN_INTERVAL: u64 = 16;
 
@@ -103,6 +106,9 @@ pub struct Options {
     /// Runs only the scenario of slow links and changed addresses, for every seed.
     #[arg(long, conflicts_with = "kinds")]
     pub links: bool,
+    /// Runs only the scenario of policies, roles and reads that change during an action, for every seed.
+    #[arg(long, conflicts_with_all = ["kinds", "add_kinds", "all_features", "links"])]
+    pub contracts: bool,
     /// Lowers the size at which a round of the authority is full, so that its steps continue in later rounds.
     #[arg(long, conflicts_with = "links")]
     pub max_round_bytes: Option<NonZeroU64>,
@@ -169,7 +175,16 @@ fn run_scenarios(seed: u64, options: &Options) -> Result<(u64, Counts)> {
     if options.links {
         return links::run_scenario(seed, options);
     }
+    if options.contracts {
+        return contracts::run_scenario(seed, options);
+    }
     let (mut trace_hash, mut counts) = scenario::run_scenario(seed, options)?;
+    if seed % CONTRACT_SEED_INTERVAL == 1 && options.kinds.is_none() {
+        let (contract_hash, contract_counts) =
+            contracts::run_scenario(seed, options).context("in the scenario of --contracts")?;
+        trace_hash ^= contract_hash;
+        counts.extend(contract_counts);
+    }
     if seed.is_multiple_of(LINK_SEED_INTERVAL) && options.kinds.is_none() {
         let (link_hash, link_counts) = links::run_scenario(seed, options).context("in the scenario of --links")?;
         trace_hash ^= link_hash;

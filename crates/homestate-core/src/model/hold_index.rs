@@ -171,11 +171,12 @@ impl HoldIndex {
         }
     }
 
-    /// Returns the earliest `not_before`, at which the server must activate the household.
+    /// Returns the earliest `not_before` or expiry, at which the server must activate the household.
     pub fn get_next_schedule_ms(&self) -> Option<i64> {
         let get_time_ms = |(_, entry): &(ActionId, IndexEntry)| match entry.condition {
             Condition::Schedule { not_before_ms, .. } => Some(not_before_ms),
-            _ => None,
+            Condition::Suspension { .. } => None,
+            _ => Some(entry.expires_at_ms),
         };
         self.0.iter().filter_map(get_time_ms).min()
     }

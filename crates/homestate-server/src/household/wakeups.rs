@@ -1,4 +1,4 @@
-//! Activates a household when its next scheduled action is due, because an inactive household has no timer.
+//! Activates a household when its next scheduled action is due or a waiting one expires, because an inactive household has no timer.
 //!
 //! The queue is only in memory. A new leader fills it in its [sweep](crate::outbox::sweep_shards) of the shard's outboxes.
 

@@ -7,6 +7,7 @@
 pub(crate) mod acknowledgements;
 mod causes;
 mod changes;
+pub(crate) mod commit_positions;
 mod lost_logs;
 pub(super) mod lost_reads;
 mod refusals;

@@ -17,7 +17,10 @@ use homestate_core::{
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::entry::{LocalTime, build_document_name, parse_document_id};
+use super::{
+    contested::commit_positions::read_commit_write,
+    entry::{LocalTime, build_document_name, parse_document_id},
+};
 use crate::{Result, StoreTransaction};
 
 pub(super) const WATCH_PREFIX: &str = "action/watch/";
@@ -89,7 +92,10 @@ impl IndexEntry {
             Self::Gated(position) => position + 1,
             Self::Local(request_id) => {
                 let id = ActionId::new(request_id, transaction.get_store().get_principal().device);
-                get_record_position(transaction, &id)?.unwrap_or(Position::MAX)
+                match read_commit_write(transaction, request_id)? {
+                    Some(write) => write.position,
+                    None => get_record_position(transaction, &id)?.unwrap_or(Position::MAX),
+                }
             }
             Self::Unordered => Position::MAX,
         })

@@ -72,6 +72,10 @@ pub(super) fn is_compaction_due(transaction: &StoreTransaction<'_>) -> Result<bo
 }
 
 pub(super) fn start_compaction(transaction: &mut StoreTransaction<'_>, is_exhaustive: bool) -> Result<CompactionPass> {
+    // Without a position, a contest is only unverifiable. An erasure must proceed.
+    if let Err(error) = crate::action::contested::commit_positions::save_commit_positions(transaction) {
+        tracing::warn!(%error, "the positions of the watched commits were not saved");
+    }
     let live_positions = transaction.get_live_positions()?;
     if is_exhaustive {
         MapEditor::new(transaction.connection, usize::MAX)?.finish()?;

@@ -5,7 +5,7 @@ mod undetected_copies;
 
 use homestate::{
     Exchange,
-    action::{Action, ActionWrite},
+    action::{Action, ActionId, ActionWrite, Executor, Outcome},
 };
 use homestate_core::contract::{ContestedCause, Request};
 
@@ -291,4 +291,59 @@ fn stores_that_share_the_gates_reply_do_not_contest_its_commit() {
         [copy, LAPTOP, copy, LAPTOP].into_iter().for_each(|index| world.sync(index));
         assert!(!world.get_status(LAPTOP, "trip").contested, "{is_copy_writer}");
     }
+}
+
+#[test]
+fn compaction_does_not_change_who_had_seen_a_local_commit() {
+    for (has_seen, is_summarized) in [(true, false), (true, true), (false, false), (false, true)] {
+        let mut world = World::create();
+        let action = build_reading_action(&world, "timer", "timer", "rule/");
+        world.put_from_cloud("note", "unrelated");
+        world.sync(PHONE);
+        assert_committed(&world.submit_and_sync(LAPTOP, action));
+        if has_seen {
+            world.sync(PHONE);
+        }
+        world.get_store(PHONE).put("rule/timer", "5 minutes").unwrap();
+        world.get_store(LAPTOP).report_outcome("timer", Outcome::Succeeded.into()).unwrap();
+        world.sync(LAPTOP);
+        if is_summarized {
+            crate::summaries::summarize_records(&mut world);
+            world.sync(LAPTOP);
+        }
+        world.get_store(LAPTOP).compact().unwrap();
+        world.restart_device(LAPTOP);
+        [PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
+        let expected = (!has_seen).then_some(ContestedCause::Write);
+        assert_eq!(world.get_status(LAPTOP, "timer").contested_cause, expected, "{is_summarized}");
+    }
+}
+
+#[test]
+fn acknowledgement_of_a_later_write_does_not_hide_an_omitted_one() {
+    let mut world = World::create();
+    world.get_store(PHONE).put("rule/peanuts", "never").unwrap();
+    world.sync(PHONE);
+    assert_committed(&world.submit(LAPTOP, build_reading_action(&world, "snack", "timer", "rule/")));
+    world.sync_peers(LAPTOP, WATCH);
+    world.sync_peers(WATCH, PHONE);
+    world.get_store(PHONE).put("rule/peanuts", "never, nor traces").unwrap();
+    world.sync(PHONE);
+    world.log.compact().unwrap();
+    world.sync(LAPTOP);
+    assert_eq!(world.get_status(LAPTOP, "snack").contested_cause, Some(ContestedCause::Unverifiable));
+}
+
+#[test]
+fn success_write_of_a_webhook_contests_the_services_commit() {
+    let mut world = World::create();
+    let writes_on_success = crate::sequences::build_writes("trip/9", "booked");
+    world.submit_and_sync(
+        PHONE,
+        Action { executor: Executor::Cloud, writes_on_success, ..Action::new("flight", "book") },
+    );
+    world.send_request(Request::SubmitAction(build_reading_action(&world, "service", "book", "trip/"))).unwrap();
+    let id = ActionId::new("flight", get_device_id(PHONE));
+    world.send_request(Request::FinishEffect { id, result: Outcome::Succeeded.into() }).unwrap();
+    assert!(crate::approvals::get_logged_status(&mut world, "service").contested);
 }

@@ -176,3 +176,11 @@ fn action_that_arrives_after_the_erasure_of_its_read_is_refused_at_once_and_leav
         assert!(item.iter_values().all(|value| !String::from_utf8_lossy(value).contains("pulse")), "{:?}", item.key);
     }
 }
+
+#[test]
+fn expiry_of_a_held_action_is_a_time_at_which_the_server_activates_the_household() {
+    let mut world = approvals::create_world();
+    world.submit_and_sync(WATCH, Action { expires_in_s: Some(60), ..build_purchase("order", 60) });
+    assert!(!world.log.get_item(SCHEDULE_MARKER_KEY).unwrap().is_absent());
+    assert_eq!(HoldIndex::load(&mut world.log).unwrap().get_next_schedule_ms(), Some(world.now_ms + 60_000));
+}

@@ -75,3 +75,12 @@ fn held_action_keeps_its_payload_only_for_an_approval() {
         assert_eq!(list_approvals(&mut world, LAPTOP)[0].payload, Some(r#""secret""#.parse().unwrap()));
     }
 }
+
+#[test]
+fn write_of_the_service_contests_a_members_commit() {
+    let mut world = World::create();
+    let reads = vec![world.get_store(LAPTOP).get("rule/seat").unwrap().token];
+    send_as_member(&mut world, Role::Member, Request::SubmitAction(Action { reads, ..Action::new("trip", "book") }));
+    world.put_from_cloud("rule/seat", "window");
+    assert!(get_logged_status(&mut world, "trip").contested);
+}

@@ -16,7 +16,7 @@ use homestate_core::{
 };
 use rustc_hash::FxHashMap;
 
-use super::single_stores::record_assumption;
+use super::{commit_positions::read_commit_write, single_stores::record_assumption};
 use crate::{
     Result, StoreTransaction,
     action::watch_index::{WatchKind, has_watches, list_watches},
@@ -276,6 +276,16 @@ impl Acknowledgements {
             let sequences = self.sequences.entry((*author, acknowledged.actor)).or_default();
             sequences.push((index, sequences.last().map_or(0, |(_, last)| *last).max(acknowledged.sequence)));
         }
+    }
+
+    /// Adds the first version of the record of `request_id` if a compaction has dropped it. Returns whether it is known.
+    pub fn add_commit_write(&mut self, transaction: &mut StoreTransaction<'_>, request_id: &str) -> Result<bool> {
+        if !self.committing_actors.contains_key(request_id) {
+            let Some(write) = read_commit_write(transaction, request_id)? else { return Ok(false) };
+            self.committing_actors.insert(request_id.to_owned(), write.version.actor);
+            self.records.entry(request_id.to_owned()).or_default().insert(0, (write.version, Some(write.position)));
+        }
+        Ok(true)
     }
 
     fn iter_record_writes(&self, request_id: &str) -> impl Iterator<Item = (Version, Option<Position>)> {

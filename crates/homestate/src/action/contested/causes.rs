@@ -38,6 +38,8 @@ struct Commit<'a> {
     watch: &'a Watch,
     /// Others see it from here on.
     position: Position,
+    /// Otherwise `position` is only an upper bound.
+    has_exact_position: bool,
     /// A reupload has brought it, so the log's order does not show who had seen it.
     is_moved: bool,
 }
@@ -61,7 +63,7 @@ impl<'a> Comparison<'a> {
         writes: &mut ContestingWrites,
     ) -> Result<Option<ContestedCause>> {
         let (id, mut position) = (watch.build_action_id(transaction), watch.find_commit_position(transaction)?);
-        let (mut decision_position, mut acknowledgements) = (watch.position, None);
+        let (mut decision_position, mut acknowledgements, mut has_exact_position) = (watch.position, None, true);
         let includes_copies = match watch.kind {
             WatchKind::Gated | WatchKind::Moved => {
                 !is_reply_inherited(transaction, &id)? || have_stores_coexisted(transaction, id.device, watch.position)?
@@ -70,6 +72,7 @@ impl<'a> Comparison<'a> {
                 let known = self.acknowledgements.take().filter(|known| known.start_position <= watch.position);
                 let scan = || Acknowledgements::scan_writes(transaction, watch.position, &self.changed_keys);
                 let known = acknowledgements.insert(known.map_or_else(scan, Ok)?);
+                has_exact_position = known.add_commit_write(transaction, &watch.request_id)?;
                 position = known.find_commit_position(&watch.request_id).into_iter().fold(position, Position::min);
                 // A store that was copied after the commit has it without a position. No older store was.
                 let copy_position = if known.is_inherited(&watch.request_id) { watch.position } else { Position::MAX };
@@ -85,7 +88,7 @@ impl<'a> Comparison<'a> {
                 false
             }
         };
-        let (commit, mut cause) = (self.locate_commit(watch, position), None);
+        let (commit, mut cause) = (Commit { has_exact_position, ..self.locate_commit(watch, position) }, None);
         for change in changes.filter(|change| change.get_sort_position() > decision_position) {
             let found = self
                 .compare_change(&commit, id.device, change)
@@ -101,7 +104,9 @@ impl<'a> Comparison<'a> {
                 }
                 None => false,
             };
-            if !is_acknowledged {
+            // An acknowledgement says nothing about the author of an omitted write that this one supersedes.
+            let hidden = || change.may_hide_contest(id.device, watch).then_some(ContestedCause::Unverifiable);
+            if let found @ Some(_) = if is_acknowledged { hidden() } else { found } {
                 cause = cause.max(found);
                 // Such a watch covers every key, so the action may not have read this one.
                 if watch.kind != WatchKind::WithoutReads {
@@ -140,12 +145,13 @@ impl<'a> Comparison<'a> {
         Commit {
             watch,
             position,
+            has_exact_position: true,
             is_moved: watch.kind == WatchKind::Moved || self.reuploads.find_fork(position).is_some(),
         }
     }
 
     fn compare_change(&self, commit: &Commit<'_>, submitter: DeviceId, change: &Change) -> Option<ContestedCause> {
-        let Commit { watch, position, is_moved } = *commit;
+        let Commit { watch, position, has_exact_position, is_moved } = *commit;
         if (is_moved || change.fork.is_some()) && self.checked_versions.contains(change.header.version) {
             return None;
         }
@@ -156,6 +162,7 @@ impl<'a> Comparison<'a> {
         }
         let is_proven = match watch.kind {
             _ if is_moved || is_incomparable || change.author_store == Some(AuthorStore::Unknown) => false,
+            _ if !has_exact_position && change.header.read_position > watch.position => false,
             WatchKind::Gated | WatchKind::Local => true,
             // An author that had seen the commit would have uploaded it first.
             WatchKind::LocalBeforeUpgrade => change.get_sort_position() < position,

@@ -47,6 +47,8 @@ pub(super) struct GateInput {
     /// The other actions of its group that the request has.
     pub followers: Vec<Submission>,
     pub attempt: Attempt,
+    /// A request of the submitter has brought it, behind the submitter's writes.
+    pub is_requested: bool,
     /// Fixed by the first evaluation.
     pub expires_at_ms: Option<i64>,
     /// Until then, a hold for a recall is not logged.
@@ -81,7 +83,7 @@ impl GateInput {
 
     pub fn for_held_action(id: ActionId, content: Content) -> Self {
         let (followers, attempt, expires_at_ms) = Default::default();
-        Self { id, content, followers, attempt, expires_at_ms, log_deadline_ms: i64::MIN }
+        Self { id, content, followers, attempt, is_requested: false, expires_at_ms, log_deadline_ms: i64::MIN }
     }
 
     pub fn new(context: &Context<'_>, submission: Submission, attempt: Attempt) -> Result<Self> {
@@ -91,6 +93,7 @@ impl GateInput {
             id: ActionId::new(&submission.request_id, context.principal.device),
             content: Content { principal: context.principal.clone(), submission },
             attempt,
+            is_requested: true,
             expires_at_ms: None,
             log_deadline_ms: context.now_ms.saturating_add(RECALL_LOG_DELAY_MS).max(context.reconnect_deadline_ms),
         })
@@ -185,6 +188,7 @@ pub(super) fn evaluate_action(context: &mut Context<'_>, mut input: GateInput) -
             let reply = hold_action(context, id, evaluation.record, cause, IndexEntry { condition, expires_at_ms })?;
             if matches!(reply, GateReply::Held { .. }) {
                 hold::store_content(context, id, &input.content, condition)?;
+                waits.store_satisfied_waits(context)?;
                 log_gap::record_first_holds(context, (!is_stored).then_some(&input))?;
             }
             return Ok(GateOutput::Answered(reply));
@@ -303,7 +307,13 @@ impl<'a> Evaluation<'a> {
         if !submission.fresh_from.is_empty() || !terms.policy.fresh_from.is_empty() {
             let (content_hash, kind) = (submission.content_hash, submission.kind.clone());
             let action = WaitingAction { id: id.clone(), content_hash, kind, expires_at_ms: self.expires_at_ms };
-            match waits.wait_for_devices(context, action, submission, &terms.policy.fresh_from)? {
+            match waits.wait_for_devices(
+                context,
+                action,
+                submission,
+                &terms.policy.fresh_from,
+                self.input.is_requested,
+            )? {
                 Some(cause) if cause.reason == Reason::Policy => return refuse(cause),
                 Some(cause) => {
                     return hold(cause, Condition::Devices { awaited_count: waits.count_awaited_devices(id) });

@@ -95,7 +95,7 @@ pub(super) fn evaluate_group(context: &mut Context<'_>, input: GateInput) -> Res
     let position = context.transaction.get_knowledge()?.cursor.position;
     let mut entries = Vec::new();
     match result {
-        GroupResult::Hold(holds) => return hold_group(context, evaluations, holds, own_index),
+        GroupResult::Hold(holds) => return hold_group(context, evaluations, holds, own_index, waits),
         GroupResult::Refuse(fault_index, cause) => {
             let other_cause =
                 fault_index.map_or(cause.clone(), |index| build_group_failure(&members.inputs[index].id.request_id));
@@ -124,7 +124,8 @@ pub(super) fn evaluate_group(context: &mut Context<'_>, input: GateInput) -> Res
 
 /// Takes each action from the request, or else from its hold. Only a restore with damage leaves some of them committed.
 fn collect_members(context: &mut Context<'_>, input: GateInput, group: &GroupMembership) -> Result<Members> {
-    let GateInput { id: own_id, content: Content { principal, submission }, followers, attempt, .. } = input;
+    let GateInput { id: own_id, content: Content { principal, submission }, followers, attempt, is_requested, .. } =
+        input;
     let (mut members, mut supplied) = (Members::default(), BTreeMap::new());
     for submission in followers.into_iter().chain([submission]) {
         GateInput::validate(&principal, &submission)?;
@@ -150,7 +151,7 @@ fn collect_members(context: &mut Context<'_>, input: GateInput, group: &GroupMem
             Some(submission) => {
                 let content = Content { principal: principal.clone(), submission };
                 let attempt = Attempt { process: None, is_expired: attempt.is_expired && id == own_id, ..attempt };
-                members.inputs.push(GateInput { attempt, ..GateInput::for_held_action(id, content) });
+                members.inputs.push(GateInput { attempt, is_requested, ..GateInput::for_held_action(id, content) });
             }
             None => members.is_content_missing = true,
         }
@@ -285,6 +286,7 @@ fn hold_group(
     mut evaluations: Vec<Evaluation<'_>>,
     holds: Vec<(Cause, Condition)>,
     own_index: usize,
+    waits: SyncWaits,
 ) -> Result<GateReply> {
     let ids = Vec::from_iter(evaluations.iter().map(|evaluation| &evaluation.input.id));
     let conditions = holds.iter().map(|(_, condition)| *condition);
@@ -302,6 +304,7 @@ fn hold_group(
         entries.push((&input.id, Some(IndexEntry { condition, expires_at_ms: *expires_at_ms })));
     }
     hold::set_index_entries(context, entries)?;
+    waits.store_satisfied_waits(context)?;
     let first_holds = evaluations.iter().filter(|evaluation| !evaluation.is_stored);
     log_gap::record_first_holds(context, first_holds.map(|evaluation| evaluation.input))?;
     Ok(GateReply::Held { record: evaluations.swap_remove(own_index).record, decision_delay_ms })

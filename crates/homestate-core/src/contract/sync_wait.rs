@@ -69,6 +69,9 @@ pub(super) struct SyncWaits {
     /// Loaded only if a wait has devices.
     #[serde(skip)]
     removed_devices: Vec<DeviceId>,
+    /// The actions of this evaluation that name only their submitter, whose request has satisfied that.
+    #[serde(skip)]
+    satisfied_actions: Vec<WaitingAction>,
 }
 
 impl system::SystemValue for SyncWaits {}
@@ -111,13 +114,14 @@ impl SyncWaits {
 
     /// Returns `None` once the named devices and members have synchronized since the first call
     /// for `action`. A device or member that the household does not have is a policy violation, and so is
-    /// the removal of an awaited device.
+    /// the removal of an awaited device. With `is_requested` the submitter's request shows that it has synchronized.
     pub fn wait_for_devices(
         &mut self,
         context: &mut Context<'_>,
         action: WaitingAction,
         submission @ Submission { fresh_from: devices, .. }: &Submission,
         members: &[String],
+        is_requested: bool,
     ) -> Result<Option<Cause>> {
         let mut enrolled = list_devices(context.transaction)?;
         for wait in &self.open {
@@ -147,12 +151,14 @@ impl SyncWaits {
         let mut awaited =
             select_devices(&enrolled, |record| devices.contains(&record.device) || members.contains(&record.member));
         let submitter = action.id.device;
-        if awaited.contains(&submitter)
+        if is_requested
+            && awaited.contains(&submitter)
             && !may_have_other_store(context.transaction, submitter, Some(submission), context.now_ms)?
         {
             awaited.remove(&submitter);
         }
         if awaited.is_empty() {
+            self.satisfied_actions.push(action);
             return Ok(None);
         }
         if !HoldIndex::load(context.transaction)?.has_room_for(&action.id) {
@@ -162,6 +168,17 @@ impl SyncWaits {
         self.open_wait(context.now_ms, Subject::Action(action), awaited);
         self.store(context)?;
         Ok(Some(cause))
+    }
+
+    /// Call it when the evaluated actions are held for another cause, so that their resumption does not await the submitter.
+    pub fn store_satisfied_waits(mut self, context: &mut Context<'_>) -> Result<()> {
+        if self.satisfied_actions.is_empty() {
+            return Ok(());
+        }
+        for action in std::mem::take(&mut self.satisfied_actions) {
+            self.open_wait(context.now_ms, Subject::Action(action), BTreeSet::new());
+        }
+        self.store(context)
     }
 
     /// Returns the id of each wait that `device` has yet to return, and whether it is that of an action.
@@ -259,10 +276,7 @@ pub(super) fn extend_waits(context: &mut Context<'_>, next_policy: &Policy) -> R
         for wait in &mut waits.open {
             let Subject::Action(action) = &wait.subject else { continue };
             let content = super::hold::get_content(context.transaction, &action.id)?;
-            let submission = content.as_ref().map(|content| &content.submission);
-            let has_other_store =
-                may_have_other_store(context.transaction, action.id.device, submission, context.now_ms)?;
-            for record in enrolled.iter().filter(|record| record.device != action.id.device || has_other_store) {
+            for record in &enrolled {
                 let is_named = |policy: &Policy| {
                     policy.get_kind(&action.kind).is_some_and(|terms| terms.fresh_from.contains(&record.member))
                 };

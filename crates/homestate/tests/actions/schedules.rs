@@ -184,3 +184,37 @@ fn expiry_of_a_held_action_is_a_time_at_which_the_server_activates_the_household
     assert!(!world.log.get_item(SCHEDULE_MARKER_KEY).unwrap().is_absent());
     assert_eq!(HoldIndex::load(&mut world.log).unwrap().get_next_schedule_ms(), Some(world.now_ms + 60_000));
 }
+
+#[test]
+fn resumed_action_awaits_its_submitter_if_fresh_from_names_it() {
+    for (is_grouped, is_dependent) in [(false, false), (true, false), (false, true)] {
+        let mut world = World::create();
+        let reads = vec![world.get_store(PHONE).list("rule/").unwrap().token];
+        let action = Action { reads, fresh_from: vec![get_device_id(PHONE)], ..Action::new("trip", "book") };
+        let store = world.get_store(PHONE);
+        if is_dependent {
+            store.submit_action(schedule(&world, 1000, Action::new("visa", "book"))).unwrap();
+            store.submit_action(Action { depends_on: vec!["visa".into()], ..action }).unwrap();
+        } else if is_grouped {
+            store
+                .submit_group(ActionGroup { group_id: "trip".into(), actions: vec![schedule(&world, 1000, action)] })
+                .unwrap();
+        } else {
+            store.submit_action(schedule(&world, 1000, action)).unwrap();
+        }
+        world.sync(PHONE);
+        world.get_store(PHONE).put("rule/red-eye", "never").unwrap();
+        world.advance_time(1000);
+        assert_held(&get_logged_status(&mut world, "trip"), Reason::FreshFrom);
+        world.sync(PHONE);
+        assert_refused(&get_logged_status(&mut world, "trip"), Reason::StaleRead);
+    }
+}
+
+#[test]
+fn approval_does_not_await_a_submitter_whose_request_has_satisfied_fresh_from() {
+    let mut world = approvals::create_world();
+    world.submit_and_sync(WATCH, Action { fresh_from: vec![get_device_id(WATCH)], ..build_purchase("order", 60) });
+    approvals::answer_action(&mut world, LAPTOP, "order", Verdict::Approved).unwrap();
+    assert_committed(&get_logged_status(&mut world, "order"));
+}

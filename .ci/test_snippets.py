@@ -19,7 +19,7 @@ import pytest
 import tomllib
 
 REPOSITORY = Path(__file__).parents[1]
-PREVIOUS_RELEASE = "984b730"
+PREVIOUS_RELEASE = "06cc3c67"
 PAGES = sorted(
     str(path.relative_to(REPOSITORY)) for glob in ["README.md", "docs/*.md"] for path in REPOSITORY.glob(glob)
 )

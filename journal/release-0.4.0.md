@@ -5,7 +5,7 @@ Which of the release's targets are met? The verdicts are model-labelled. Each li
 
 | Area | Target | Verdict |
 |---|---|---|
-| Losses | No script loses data or gives a wrong answer | Missed: no [known issue](../docs/known-issues.md) has rank 1, but several give a wrong answer |
+| Losses | No script loses data or gives a wrong answer | Missed: no [known issue](../README.md#known-issues) has rank 1, but several give a wrong answer |
 | | Seven safe defaults | Met, except that two anonymous HTTP clients are one writer, and a copied store can miss `contested` |
 | | 100,000 new seeds pass with every feature | [Missed](simulator.md) |
 | | The redesigns remove more source than they add | Not shown: the ledger and the archive about cancel out, and the other two were not counted |

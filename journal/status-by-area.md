@@ -72,4 +72,4 @@ A lead counts as run if a test or a script tried it.
 - **Limits:** a rollback under fd4c218, and [the period of an escrow spend of 0.1.0](limits/what-earlier-releases-did-not-record.md).
 - **Only read:** a guard that is lost during the hold, or a discarded copy. Both [need the operator](limits/restore-hold.md).
 
-This is the state at 0.3.0. The manual and the [known issues](../docs/known-issues.md) have the limits that remain.
+This is the state at 0.3.0. The manual and the [known issues](../README.md#known-issues) have the limits that remain.

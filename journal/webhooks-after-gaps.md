@@ -46,6 +46,6 @@ It did find webhooks that were wrongly `unknown`. A request leaves with the `Hel
 | The cloud's answer | Result |
 |---|---|
 | `UnknownHousehold` or a denial, such as that of a leaf which must wait for reports | The session no longer counts, while its process runs |
-| `Unavailable`, as from a node that awaits its restore | It still counts, because a leader that has lost its term answers the same. This is a [known issue](../docs/known-issues.md), and the usual case for a daemon |
+| `Unavailable`, as from a node that awaits its restore | It still counts, because a leader that has lost its term answers the same. This is a [known issue](../README.md#known-issues), and the usual case for a daemon |
 
 The second needs a distinct answer in the protocol, or a round trip before each webhook action of a reconnect.

@@ -16,4 +16,4 @@ the retirement would not do: it is never live, so a sender or a compaction may d
 **Cost.** Every feed of the household is reset once, whatever its prefix. Each read of a feed looks up one more item. A device of an
 earlier release is not reset.
 
-This is the state at 0.3.0. The manual and the [known issues](../../docs/known-issues.md) have the limits that remain.
+This is the state at 0.3.0. The manual and the [known issues](../../README.md#known-issues) have the limits that remain.

@@ -23,4 +23,4 @@ replies were written after it, and failed with their parts of it disabled.
 **Cost and limits.** One item of at most 256 ranges, which earlier releases store and ignore.
 Two restores can still give a wrong result.
 
-This is the state at 0.3.0. The manual and the [known issues](../../docs/known-issues.md) have the limits that remain.
+This is the state at 0.3.0. The manual and the [known issues](../../README.md#known-issues) have the limits that remain.

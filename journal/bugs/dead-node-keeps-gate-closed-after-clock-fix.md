@@ -12,4 +12,4 @@
 
 **Limits.** A slow clock that is never corrected still needs `confirm-clock`: see the limits.
 
-This is the state at 0.3.0. The manual and the [known issues](../../docs/known-issues.md) have the limits that remain.
+This is the state at 0.3.0. The manual and the [known issues](../../README.md#known-issues) have the limits that remain.

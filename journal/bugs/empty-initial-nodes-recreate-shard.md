@@ -17,4 +17,4 @@ lineage the other cluster refuses. A node that gets a map with added nodes first
 
 **Limit.** Nodes that stay cut off still form a second cluster.
 
-This is the state at 0.3.0. The manual and the [known issues](../../docs/known-issues.md) have the limits that remain.
+This is the state at 0.3.0. The manual and the [known issues](../../README.md#known-issues) have the limits that remain.

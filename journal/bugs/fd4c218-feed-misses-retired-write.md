@@ -14,4 +14,4 @@ is incomplete, or causes another wrong answer.
 
 **Cost.** [A false conflict](../write-before-the-download.md) is open again.
 
-This is the state at 0.3.0. The manual and the [known issues](../../docs/known-issues.md) have the limits that remain.
+This is the state at 0.3.0. The manual and the [known issues](../../README.md#known-issues) have the limits that remain.

@@ -24,4 +24,4 @@ receiver writes those values twice. An interrupted part, of 384 KiB or one trans
 
 **Limit.** A receiver that runs fd4c218 is still refused.
 
-This is the state at 0.3.0. The manual and the [known issues](../../docs/known-issues.md) have the limits that remain.
+This is the state at 0.3.0. The manual and the [known issues](../../README.md#known-issues) have the limits that remain.

@@ -15,4 +15,4 @@ the checked writes of the changed keys cover.
 **Cost.** The local document `catch-up-start`, with one sequence for each known actor that the last catch-up changed. A repair starts without
 sequences, so there a delete of a version that was superseded twice can still contest. From the code, and not run.
 
-This is the state at 0.3.0. The manual and the [known issues](../../docs/known-issues.md) have the limits that remain.
+This is the state at 0.3.0. The manual and the [known issues](../../README.md#known-issues) have the limits that remain.

@@ -14,4 +14,4 @@ those that have committed, and the others when they do. Storing them as items fa
 **Cost.** One unsynced append for each such action, and up to 8 MiB in the guard file. The log keeps its last 4 MiB, and is not written with
 less than 32 MiB free, or by a guard that a platform implements without it.
 
-This is the state at 0.3.0. The manual and the [known issues](../../docs/known-issues.md) have the limits that remain.
+This is the state at 0.3.0. The manual and the [known issues](../../README.md#known-issues) have the limits that remain.

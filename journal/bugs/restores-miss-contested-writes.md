@@ -12,4 +12,4 @@
 **Cost.** The device document `action/lost-positions` has an entry for each watched commit and lost log.
 A remainder is open.
 
-This is the state at 0.3.0. The manual and the [known issues](../../docs/known-issues.md) have the limits that remain.
+This is the state at 0.3.0. The manual and the [known issues](../../README.md#known-issues) have the limits that remain.

@@ -12,4 +12,4 @@
 
 **Cost.** After a stop of all nodes, however short, the gate waits until half of the members have started. If cluster time is more than 10 minutes ahead of the clocks, such a stop needs `confirm-clock`. One more flag in Raft protocol 3. The limits have what remains.
 
-This is the state at 0.3.0. The manual and the [known issues](../../docs/known-issues.md) have the limits that remain.
+This is the state at 0.3.0. The manual and the [known issues](../../README.md#known-issues) have the limits that remain.

@@ -17,4 +17,4 @@ fd4c218 on the phone, to show what remains.
 
 The same change fixed `repair-contests-seen-held-action`, in which a model tester of the core saw a needless flag after two restores and a repair.
 
-This is the state at 0.3.0. The manual and the [known issues](../../docs/known-issues.md) have the limits that remain.
+This is the state at 0.3.0. The manual and the [known issues](../../README.md#known-issues) have the limits that remain.

@@ -1,6 +1,6 @@
 """The clusters and locations of each earlier release get a register, or need a new lineage.
 
-Needs OLD_HOMESTATE (0.1.0), FD4C218_HOMESTATE (0.2.0) and HOMESTATE_0_3_0.
+Needs OLD_HOMESTATE (0.1.0), FD4C218_HOMESTATE (0.2.0), HOMESTATE_0_3_0 and HOMESTATE_0_4_0.
 """
 
 import os
@@ -112,6 +112,10 @@ def run_scenario(root: Path) -> None:
         check_lost_cluster(root / f"stopped-{index}", binary, is_stopped=True)
         check_replaced_cluster(root / f"replaced-{index}", binary)
     check_pending_stop_mark(root / "pending", os.environ["HOMESTATE_0_3_0"])
+    # 0.4.0 has written a register.
+    check_running_archive(root / "running-registered", os.environ["HOMESTATE_0_4_0"], has_archive=True)
+    check_lost_cluster(root / "lost-registered", os.environ["HOMESTATE_0_4_0"], is_stopped=False)
+    check_lost_cluster(root / "stopped-registered", os.environ["HOMESTATE_0_4_0"], is_stopped=True)
 
 
 run_script(run_scenario)

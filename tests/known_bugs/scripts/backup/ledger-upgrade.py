@@ -1,7 +1,7 @@
 """A daily budget of each earlier release keeps `spent` and its shares, and then becomes weekly.
 
 The phone's clock is slow at Monday's spend, so nothing in the data of 0.1.0 dates it. Needs faketime, OLD_HOMESTATE,
-FD4C218_HOMESTATE and HOMESTATE_0_3_0.
+FD4C218_HOMESTATE, HOMESTATE_0_3_0 and HOMESTATE_0_4_0.
 """
 
 import json
@@ -69,7 +69,7 @@ def check_upgrade(root: Path, variable: str) -> None:
 
 
 def run_scenario(root: Path) -> None:
-    for variable in ("OLD_HOMESTATE", "FD4C218_HOMESTATE", "HOMESTATE_0_3_0"):
+    for variable in ("OLD_HOMESTATE", "FD4C218_HOMESTATE", "HOMESTATE_0_3_0", "HOMESTATE_0_4_0"):
         (root / variable).mkdir()
         check_upgrade(root / variable, variable)
 

@@ -3,7 +3,7 @@
 With UPGRADE_KILLS set, the new nodes and devices are first killed at each disk sync in turn.
 Finally the cluster is restored from the earlier release's backup, and from the archive that both have written.
 
-Needs strace, OLD_HOMESTATE, FD4C218_HOMESTATE and HOMESTATE_0_3_0.
+Needs strace and the programs of `RELEASE_VARIABLES`.
 UPGRADE_PATHS selects paths, such as `0.1.0,0.2.0 0.3.0`.
 """
 
@@ -28,8 +28,13 @@ from common import (
     wait_until,
 )
 
-RELEASE_VARIABLES = {"0.1.0": "OLD_HOMESTATE", "0.2.0": "FD4C218_HOMESTATE", "0.3.0": "HOMESTATE_0_3_0"}
-UPGRADE_PATHS = os.environ.get("UPGRADE_PATHS", "0.1.0 0.2.0 0.3.0 0.1.0,0.2.0,0.3.0").split()
+RELEASE_VARIABLES = {
+    "0.1.0": "OLD_HOMESTATE",
+    "0.2.0": "FD4C218_HOMESTATE",
+    "0.3.0": "HOMESTATE_0_3_0",
+    "0.4.0": "HOMESTATE_0_4_0",
+}
+UPGRADE_PATHS = os.environ.get("UPGRADE_PATHS", "0.1.0 0.2.0 0.3.0 0.4.0 0.1.0,0.2.0,0.3.0,0.4.0").split()
 TIMEOUT_S = 120
 POLICY = {"kinds": {"gated": {}, "escrow": {"consistency": "escrow"}, "local": {"consistency": "local"}}}
 ACTION_FIELDS = ("state", "outcome", "charged", "contested", "spend")

@@ -12,4 +12,4 @@ lacked. Writes that the gate made for its actions stay exempt.
 
 **Test:** `submitters_write_contests_only_if_it_precedes_the_receipt_of_the_decision` failed before the fix.
 
-**Limit:** The check is skipped for a decision that arrives during the rewind after a cloud restore.
+A later fix covers [a decision that arrives during a rewind](rewind-misses-own-contesting-write.md).

@@ -7,3 +7,5 @@
 | `a_leaf_waits_out_the_hold_and_then_saves_again_the_writes_that_only_it_had`, `value_that_another_leaf_did_not_show_and_has_not_overwritten_returns` | Each expects the cloud service's value, where it expected its loss | [A leaf returns it](../bugs/leaf-drops-received-writes.md) |
 | The simulator's `find_originals` | It accepts a copy of a write of the cloud service that a gap has lost | The same. A copy of any other write is still rejected |
 | The simulator's `check_membership` | It also looks in the archive as it was before a gap | Seeds 2700002310 and 2700002621: the answer was on its way during the gap |
+| The checker's `check_refusal` | A commit that a restore lost counts for an earlier `over_budget` | Seed 3100004911. `commit_that_a_restore_lost_justifies_only_an_earlier_over_budget_refusal` bounds it |
+| The checker's `add_repair` | A reported write of an `escrow` action may be missing if the gate has lost that commit, as that of a `gated` one may | Seed 3100015297. `reported_write_of_an_escrow_action_may_be_missing_only_if_the_gate_has_lost_its_commit` bounds it |

@@ -195,7 +195,7 @@ fn find_changed_decision<'a>(record: &ActionRecord<'a>) -> Option<(&'a ActionSta
 
 /// Returns true if the gate can have committed `other`, then decided `record`, and lost that commit in a restore
 /// before any device learned of it. A device that has downloaded the commit reports it.
-fn may_follow_lost_commit(household: &Household, record: &ActionRecord, other: &ActionRecord) -> bool {
+pub(crate) fn may_follow_lost_commit(household: &Household, record: &ActionRecord, other: &ActionRecord) -> bool {
     let [refusal, commit] = [record, other].map(|record| &household.transactions[record.transaction]);
     let [refused_ns, redecided_ns] = [record, other].map(|record| record.find_decision().map(|(time_ns, _)| time_ns));
     record.action.id != other.action.id

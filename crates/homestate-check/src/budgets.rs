@@ -295,7 +295,9 @@ impl BudgetCheck<'_> {
         let may_be_insufficient = (first..=last).any(|period| {
             let mut required = spend.amount + escrow_cap;
             self.budget.spends.iter().rev().any(|other| {
-                if other.transaction.start_ns <= decided_ns && self.may_be_charged(other, period)
+                let may_have_committed = other.transaction.status != Status::Rejected
+                    || crate::actions::may_follow_lost_commit(self.household, spend.record, other.record);
+                if may_have_committed && other.transaction.start_ns <= decided_ns && self.may_be_charged(other, period)
                     || earlier_members.contains(&other.record.action.id)
                 {
                     required += other.amount;
@@ -314,7 +316,7 @@ impl BudgetCheck<'_> {
 
     fn may_be_charged(&self, spend: &SpendRecord, period: usize) -> bool {
         let (first, last) = self.find_periods(spend.transaction);
-        if spend.transaction.status == Status::Rejected || period < first {
+        if period < first {
             return false;
         }
         if period <= last {

@@ -152,7 +152,9 @@ impl Losses {
             let transaction = household.get_transaction(index);
             let is_own = household.is_same_device(transaction.client, store);
             // The store may have had the only copy of a gate's write.
-            let is_lost_by_gate = household.find_lost_interval(transaction).is_some()
+            let has_lost_commit = transaction.author == Author::DeviceOrGate
+                && transaction.action.is_some_and(|action| household.actions[action].has_lost_commit);
+            let is_lost_by_gate = (household.find_lost_interval(transaction).is_some() || has_lost_commit)
                 && transaction.start_ns < damage_ns
                 && write.version.is_some_and(|version| lost.contains(&version));
             // The repair downloads such a write again, whatever it reports.

@@ -100,6 +100,29 @@ fn over_budget_refusal_requires_an_insufficient_unescrowed_amount() {
 }
 
 #[test]
+fn commit_that_a_restore_lost_justifies_only_an_earlier_over_budget_refusal() {
+    let run = |was_committed: bool, is_restored_first: bool| {
+        let mut scenario = create_scenario();
+        let backup_ns = scenario.advance_time();
+        let lost = scenario.run_action(Action { expects_refusal: true, ..build_spend(PHONE, Gated, 50) }, Held);
+        if was_committed {
+            scenario.record(Operation::CommitLost { action: lost });
+        }
+        for is_restore in [is_restored_first, !is_restored_first] {
+            match is_restore {
+                true => scenario.restore_cloud(backup_ns),
+                false => scenario.run_action(build_spend(LAPTOP, Gated, 21), Refused(RefusalReason::OverBudget)),
+            };
+        }
+        scenario.reply(lost, Refused(RefusalReason::Other("expired".into())));
+        scenario.check()
+    };
+    assert_eq!(run(true, false), []);
+    assert_eq!(run(true, true), [P6]);
+    assert_eq!(run(false, false), [P6]);
+}
+
+#[test]
 fn late_escrow_report_may_be_charged_to_the_current_period() {
     let run = |is_reported_before_boundary: bool| {
         let mut scenario = create_scenario();

@@ -209,6 +209,30 @@ fn reported_write_of_a_lost_commit_makes_no_later_commit_stale() {
 }
 
 #[test]
+fn reported_write_of_an_escrow_action_may_be_missing_only_if_the_gate_has_lost_its_commit() {
+    let run = |is_commit_lost: bool, is_reported: bool| {
+        let mut scenario = Scenario::new();
+        let (backup_ns, lost) = (scenario.advance_time(), scenario.create_version("a", true));
+        let writes = vec![Write { key: "a".into(), value: lost.value, version: Some(lost.version), replaces: None }];
+        let action = Action { consistency: Consistency::Escrow, writes, expects_refusal: true, ..Action::default() };
+        let action = scenario.run_action(action, ActionState::Held);
+        scenario.get(PHONE, "a", &[&lost]);
+        scenario.restore_cloud(backup_ns);
+        record_repair(&mut scenario, PHONE, &[&lost][..usize::from(is_reported)]);
+        scenario.reply(action, ActionState::Refused(RefusalReason::Other("expired".into())));
+        scenario.record(Operation::DecisionWaived { action });
+        if is_commit_lost {
+            scenario.record(Operation::CommitLost { action });
+        }
+        scenario.record_final_states(&[LAPTOP, PHONE], &[]);
+        scenario.check()
+    };
+    assert_eq!(run(true, true), []);
+    assert_eq!(run(true, false), [P1]);
+    assert_eq!(run(false, true), [P1]);
+}
+
+#[test]
 fn report_may_list_the_first_version_of_an_action_that_committed_twice() {
     let run = |is_reported: bool| {
         let mut scenario = Scenario::new();

@@ -111,3 +111,31 @@ fn a_store_with_unsent_writes_migrates_with_room_for_one_copy() {
     let Some(output) = run_on_small_disk(&empty_device, &script) else { return };
     assert!(output.contains("intact"), "{output}");
 }
+
+#[test]
+fn a_search_leaves_room_for_writes() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    let build_value = || (0..200).map(|_| format!("{:08x} ", rand::random::<u32>())).collect::<String>();
+    let lines: String =
+        (0..2000).map(|key| json!({ "key": key.to_string(), "value": build_value() }).to_string() + "\n").collect();
+    laptop.run_with_input(&["import", "-"], lines).expect_json(0);
+    laptop.call(&["put", "appointment", "dentist"]);
+    laptop.call(&["sync"]);
+    laptop.call(&["compact"]);
+    let empty_device = fixture.get_device("empty");
+    std::fs::create_dir_all(&empty_device.directory).unwrap();
+    // The index exceeds the first free space, and fits into the second.
+    for (free_kib, is_found) in [(2000, false), (12_000, true)] {
+        let script = format!(
+            r#"mount -o remount,size=64m disk; cp {:?}/store.* disk/store
+            mount -o remount,size=$(($(du -sk disk | cut -f1) + {free_kib}))k disk
+            "$homestate" search dentist || true
+            test ! -e disk/store/search
+            "$homestate" put seat aisle"#,
+            laptop.directory
+        );
+        let Some(output) = run_on_small_disk(&empty_device, &script) else { return };
+        assert_eq!(output.contains("appointment"), is_found, "{output}");
+    }
+}

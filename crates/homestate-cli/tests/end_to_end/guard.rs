@@ -349,3 +349,19 @@ fn guard_of_a_device_that_never_synchronized_is_not_from_an_earlier_release() {
     submit_timer(&phone, "tea", "tea", &[]);
     assert_eq!(fixture.read_effects(), ["tea", "tea"]);
 }
+
+#[test]
+fn copy_watches_only_the_reads_that_the_guard_of_its_original_has_logged() {
+    for (key, is_contested) in [("note/shopping", false), ("rule/seat", true)] {
+        let fixture = Fixture::start();
+        let [phone, laptop] = fixture.join_owners(["phone", "laptop"]);
+        sync_devices(&[&phone, &laptop]);
+        copy_directory(&phone.directory, &fixture.get_path("backup"));
+        let action = json!({"request_id": "trip", "kind": "book", "reads": [phone.read_token("list", "rule/")]});
+        phone.submit_action(&action, &[]).expect_json(0);
+        laptop.call(&["put", key, "concurrent"]);
+        let copy = restore_backup(&fixture, "copy");
+        sync_devices(&[&laptop, &copy, &laptop, &copy]);
+        assert_eq!(copy.call(&["action", "status", "trip"])["contested"], is_contested, "{key}");
+    }
+}

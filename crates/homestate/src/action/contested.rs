@@ -154,14 +154,13 @@ impl Watches {
         writes: &mut WritesByAction,
     ) -> Result<Contested> {
         let Knowledge { cursor, unpositioned } = transaction.get_knowledge()?;
-        let (mut contested, mut new_watches) = (Contested::new(), std::mem::take(&mut self.new_gated_watches));
         if is_reuploading(transaction) {
-            return Ok(contested);
+            return Ok(Contested::new());
         }
+        let (mut contested, mut new_watches) = (Contested::new(), std::mem::take(&mut self.new_gated_watches));
         let mut has_changes = self.apply_rewind(transaction, cursor.position)?;
         if has_changes {
-            // Their positions may be of the lost log.
-            new_watches.retain(|watch| watch.kind == WatchKind::Moved);
+            new_watches.iter_mut().try_for_each(|watch| lost_logs::locate_new_watch(transaction, watch))?;
         }
         for watch in self.refusals.take_committed(transaction, now)? {
             if list_watches(transaction)?.iter().all(|(_, known)| known.request_id != watch.request_id) {

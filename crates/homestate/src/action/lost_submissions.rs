@@ -182,5 +182,15 @@ pub(super) fn recover_watches(step: &mut Step<'_, '_>, entries: &[Entry]) -> Res
     step.watches.add_lost_watches(step.transaction, watches)?;
     let lost = &step.holder.lost_submissions.submissions;
     let has_reads = |request_id: &str| tracked_ids.contains(request_id) || lost.contains_key(request_id);
-    Ok(step.watches.watch_without_reads(step.transaction, has_reads, step.now)? || has_new_watch)
+    let (related_guards, store) = (&step.holder.related_guards, step.transaction.get_store());
+    let related = LazyCell::new(|| {
+        let entries = related_guards.load_submissions(store).into_iter();
+        let submissions = entries.filter_map(|bytes| postcard::from_bytes::<LoggedSubmission>(&bytes).ok());
+        BTreeMap::from_iter(submissions.map(|logged| (logged.request_id.clone(), logged)))
+    });
+    let find_reads = |request_id: &str, record: &ActionRecord| {
+        let logged = related.get(request_id)?;
+        contract::is_same_content(&record.content_hash, &logged.content_hash).then(|| logged.reads.clone())
+    };
+    Ok(step.watches.watch_without_reads(step.transaction, has_reads, find_reads, step.now)? || has_new_watch)
 }

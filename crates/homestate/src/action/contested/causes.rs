@@ -42,6 +42,8 @@ struct Commit<'a> {
     has_exact_position: bool,
     /// A reupload has brought it, so the log's order does not show who had seen it.
     is_moved: bool,
+    /// The gate made it in this log and its decision has just arrived, so no write was compared with it in a lost log.
+    is_new: bool,
 }
 
 impl<'a> Comparison<'a> {
@@ -127,6 +129,7 @@ impl<'a> Comparison<'a> {
         writes: &mut ContestingWrites,
     ) -> Result<Option<ContestedCause>> {
         let (commit, mut cause) = (self.locate_commit(watch, watch.find_commit_position(transaction)?), None);
+        let commit = Commit { is_new: !commit.is_moved, ..commit };
         for change in own_changes.iter().filter(|change| change.get_sort_position() > watch.position) {
             // No change has the device `CLOUD`, so none is exempt as the submitter's.
             let found = self.compare_change(&commit, DeviceId::CLOUD, change);
@@ -147,12 +150,13 @@ impl<'a> Comparison<'a> {
             position,
             has_exact_position: true,
             is_moved: watch.kind == WatchKind::Moved || self.reuploads.find_fork(position).is_some(),
+            is_new: false,
         }
     }
 
     fn compare_change(&self, commit: &Commit<'_>, submitter: DeviceId, change: &Change) -> Option<ContestedCause> {
-        let Commit { watch, position, has_exact_position, is_moved } = *commit;
-        if (is_moved || change.fork.is_some()) && self.checked_versions.contains(change.header.version) {
+        let Commit { watch, position, has_exact_position, is_moved, is_new } = *commit;
+        if !is_new && (is_moved || change.fork.is_some()) && self.checked_versions.contains(change.header.version) {
             return None;
         }
         // The `read_position` is then of a log in which the commit had another position, or none.

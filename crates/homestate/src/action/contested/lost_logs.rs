@@ -12,7 +12,7 @@ use homestate_core::{
 use super::{Watches, lost_reads::rewind_unwatched_position};
 use crate::{
     Result, StoreTransaction,
-    action::watch_index::{WatchKind, find_commit_position, list_watches, move_watch, read_watch},
+    action::watch_index::{Watch, WatchKind, find_commit_position, list_watches, move_watch, read_watch},
     store::{Rewind, rewind::take_rewind},
 };
 
@@ -52,6 +52,19 @@ pub(super) fn find_fork_of_commit(
     let is_lost = position > restore_position && record.precedes_restore(transaction)?;
     let fork = Reuploads::load(transaction)?.find_fork(position).or(is_lost.then_some(restore_position));
     Ok(fork.filter(|fork| *fork <= record.position))
+}
+
+/// Moves `watch`, whose decision has arrived during a rewind, unless the gate made that in this log.
+pub(super) fn locate_new_watch(transaction: &mut StoreTransaction<'_>, watch: &mut Watch) -> Result<()> {
+    let id = watch.build_action_id(transaction);
+    let fork = match get_record(transaction, &id)? {
+        Some(record) => find_fork_of_commit(transaction, &id, &record)?,
+        None => restore::get_restore_position(transaction)?,
+    };
+    if let Some(fork) = fork {
+        (watch.position, watch.kind) = (watch.position.min(fork), WatchKind::Moved);
+    }
+    Ok(())
 }
 
 impl Watches {

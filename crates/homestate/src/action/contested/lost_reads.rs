@@ -1,7 +1,7 @@
 //! Watches again the commits whose watches a restore or a repair of the store has lost.
 //!
-//! Their reads come from the rollback guard or from a resubmission. Without those every key is watched, so that any
-//! concurrent write makes the commit unverifiable.
+//! Their reads come from the rollback guard or from a resubmission. Without those the keys that a related guard has logged are
+//! watched, or else every key, and a concurrent write to one makes the commit unverifiable.
 
 use std::collections::BTreeSet;
 
@@ -11,6 +11,7 @@ use homestate_core::{
         ACTION_PREFIX, ActionId, ActionRecord, ContestState, Decision, Submission, WATCH_DURATION_MS,
         get_record_or_hold, have_stores_coexisted,
     },
+    erasure::Erasures,
     knowledge::VersionVector,
     membership::synced_position::get_synced_position,
     restore::{get_awaited_devices, get_state},
@@ -24,6 +25,7 @@ use crate::{
     Result, StoreTransaction,
     action::{
         entry::LocalTime,
+        erasure::has_erased_read,
         holder::Holder,
         own_actors::{ACTOR_PREFIX, recover_own_actors},
         watch_index::{Watch, WatchKind, find_watch, list_watches},
@@ -140,11 +142,13 @@ impl Watches {
     }
 
     /// Watches the commits and holds of this device whose reads the store has lost. Call it after a confirmed sync.
-    /// `has_reads` selects the request ids whose reads it keeps elsewhere. Returns whether it added a watch.
+    /// `has_reads` selects the request ids whose reads it keeps elsewhere, and `find_reads` returns those that another store
+    /// has logged. Returns whether it added a watch.
     pub fn watch_without_reads(
         &mut self,
         transaction: &mut StoreTransaction<'_>,
         has_reads: impl Fn(&str) -> bool,
+        find_reads: impl Fn(&str, &ActionRecord) -> Option<ReadSet>,
         now: LocalTime,
     ) -> Result<bool> {
         let Some(position) = read_unwatched_position(transaction)? else { return Ok(false) };
@@ -178,12 +182,17 @@ impl Watches {
             if record.position < min_decision_position || was_examined(transaction, &record, examined_position)? {
                 continue;
             }
-            let may_be_contested = match record.decision {
+            let may_be_contested = match &record.decision {
                 Decision::Committed(commit) => commit.contest == ContestState::Uncontested,
                 decision => matches!(decision, Decision::Held(_)),
             };
             if may_be_contested {
-                let reads = ReadSet { groups: vec![(Knowledge::default(), build_universal_reads().into())] };
+                let erasures = Erasures::load_after(transaction, 0)?;
+                let logged = find_reads(&request_id, &record)
+                    .filter(|reads| !reads.groups.is_empty() && !has_erased_read(reads, &erasures));
+                let reads = logged.unwrap_or_else(|| ReadSet {
+                    groups: vec![(Knowledge::default(), build_universal_reads().into())],
+                });
                 watches.push(Watch { request_id, reads, position, kind: WatchKind::WithoutReads, committed_at: now });
             }
         }
@@ -209,7 +218,9 @@ impl Watches {
         if is_lost {
             // The device's own writes are compared only when the decision arrives.
             let new_watch_count = self.new_gated_watches.len();
-            self.remove_watch_without_reads(transaction, request_id)?;
+            for read in [read, &build_universal_reads()[0]] {
+                self.remove_watch_without_reads(transaction, request_id, read)?;
+            }
             self.add_action(transaction, submission, record, now)?;
             self.new_gated_watches.truncate(new_watch_count);
             recover_own_actors(transaction, record.position)?;
@@ -219,9 +230,14 @@ impl Watches {
         Ok(is_lost)
     }
 
-    /// Removes the watch of `request_id` if it has no reads.
-    fn remove_watch_without_reads(&mut self, transaction: &mut StoreTransaction<'_>, request_id: &str) -> Result<()> {
-        match find_watch(transaction, request_id, &build_universal_reads()[0])? {
+    /// Removes the watch of `request_id` that covers `read`, if [`Self::watch_without_reads`] has added it.
+    fn remove_watch_without_reads(
+        &mut self,
+        transaction: &mut StoreTransaction<'_>,
+        request_id: &str,
+        read: &Read,
+    ) -> Result<()> {
+        match find_watch(transaction, request_id, read)? {
             Some((id, watch)) if watch.kind == WatchKind::WithoutReads => {
                 self.index.remove_watch(transaction, id, &watch)
             }

@@ -88,6 +88,22 @@ impl RelatedGuards {
         Ok(self.commits.iter().flatten())
     }
 
+    /// Returns the readable entries of the other guards' logs of submissions.
+    pub fn load_submissions(&self, store: &Store) -> Vec<Vec<u8>> {
+        let (holders, mut entries) = (self.list_holders(store).unwrap_or_default(), Vec::new());
+        for (location, &holder) in
+            self.locations.iter().flat_map(|location| holders.iter().map(move |holder| (location, holder)))
+        {
+            entries.extend(
+                location
+                    .with_guard(&*store.actions.guard, |guard| guard.load_submissions(holder))
+                    .into_iter()
+                    .flatten(),
+            );
+        }
+        entries
+    }
+
     /// Reports whether an orphan lists `build_entry` of `submission`, and the log does not show that to be another device's.
     pub fn has_orphan_entry(
         &self,

@@ -25,11 +25,16 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use self::index::SearchIndex;
 use super::{Store, StoreTransaction};
-use crate::{Error, Result, ScopedItem, ScopedStore, platform};
+use crate::{
+    Error, Result, ScopedItem, ScopedStore,
+    platform::{self, FreeSpace},
+};
 
 const DIRECTORY_NAME: &str = "search";
 /// Part of each file's name. Change it with the schema or the tokens.
 const INDEX_VERSION: u32 = 3;
+/// A search that leaves less free space deletes the indexes, so that they keep no write from being saved.
+const MIN_FREE_BYTES: u64 = 16 << 20;
 const MAX_QUERY_BYTES: usize = 1024;
 /// The number of changed keys that are in memory at once.
 const BATCH_KEY_COUNT: usize = 4096;
@@ -137,13 +142,19 @@ impl ScopedStore<'_> {
             }
             result => result,
         };
-        let (items, point, has_more) = result.map_err(|error| match error {
+        let result = result.map_err(|error| match error {
             SearchError::Store(error) => self.store.decode_error(error),
             SearchError::Index(error) if error.sqlite_error_code() == Some(rusqlite::ErrorCode::DiskFull) => {
                 Error::DiskFull
             }
             SearchError::Index(error) => Error::Database(error),
-        })?;
+        });
+        let is_disk_low =
+            |directory| FreeSpace::read_for_directory(directory).is_ok_and(|space| space.byte_count < MIN_FREE_BYTES);
+        if matches!(result, Err(Error::DiskFull)) || directory.is_some_and(is_disk_low) {
+            discard_indexes(self.store)?;
+        }
+        let (items, point, has_more) = result?;
         let items = items.into_iter().filter_map(|item| self.decode_item(item, point.clone()));
         Ok(SearchHits { items: items.collect(), has_more })
     }

@@ -2,6 +2,7 @@
 //! log had compared, or whose author has seen the commit in the restored log, sets no flag.
 
 mod lost_positions;
+mod own_writes;
 
 use homestate_core::contract::ContestedCause;
 

@@ -19,5 +19,10 @@ that 0.4.0 has filled to 0 need space from the operator before the shard has a l
 `retirement_of_an_index_that_exceeds_the_free_space_completes`,
 `erasure_below_half_of_the_reserve_continues_while_it_frees_what_it_adds`.
 
-**Cost.** The household waits longer. A retirement of a whole range would need no space, but a new operation in every reader of the
+**Failed attempts.** With smaller merges, indexing no longer failed on a full disk, and so filled it sooner: a large index is now
+compressed. A queued indexing that a reclaim had made needless swallowed the final erase, until the next sweep
+(`erasure_is_compacted_although_a_reclaim_has_done_the_queued_indexing`).
+
+**Cost.** The household waits longer: about 60 s for the 250 MB of keys (one run, test profile, a loaded machine).
+A retirement of a whole range would need no space, but a new operation in every reader of the
 log; it was not tried.

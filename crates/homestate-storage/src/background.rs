@@ -174,11 +174,17 @@ impl Node {
         // An erase also indexes, and cannot be queued while this request is.
         let job = if self.is_erase_due(&household.state.lock().written) { Job::Erase } else { job };
         let is_damaged = self.is_damaged(household.id);
+        let erasure_count = household.state.lock().erasure_count;
         let result = if is_postponed || is_damaged { Ok(()) } else { self.maintain_household(&household, job) };
         let mut household_state = household.state.lock();
         household_state.is_maintenance_queued = false;
         let is_due_again = result.is_ok() && !is_damaged && is_indexing_due(&household_state.written, &self.options);
-        let is_erase_due_again = result.is_ok() && !is_damaged && !is_postponed && household_state.is_erase_requested();
+        // A failure waits for the next sweep, unless another job caused it or an erasure has arrived since.
+        let may_retry = matches!(result, Ok(()) | Err(StorageError::HouseholdRemoved(_)))
+            || household_state.erasure_count != erasure_count;
+        let is_erase_due_again = may_retry
+            && !(is_damaged || household_state.is_removed || (is_postponed && is_due_again))
+            && household_state.is_erase_requested();
         drop(household_state);
         if is_erase_due_again {
             self.signals.queue_job(&household, Job::Erase);

@@ -105,7 +105,10 @@ impl HostIo for NodeIo<'_> {
 
     fn observe_append(&self, append: &Append) {
         let count_bytes = || append.records.iter().map(|record| record.batch.get_encoded_bytes()).sum();
-        self.node.disk_reserve.record_growth(self.household, count_bytes);
+        // An erasure has its own allowance, and frees what it adds.
+        if !self.node.disk_reserve.is_paced_erasure_step(append) {
+            self.node.disk_reserve.record_growth(self.household, count_bytes);
+        }
         self.node.record_proposal_time(self.household, append);
         crate::outbox::observe_append(self.node, self.household, append);
     }

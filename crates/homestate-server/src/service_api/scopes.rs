@@ -10,7 +10,7 @@ use homestate_core::{
 };
 
 use super::backend::HouseholdBackend;
-use crate::NodeError;
+use crate::{NodeError, forward::ARRIVAL};
 
 /// Returns the stored form of a `REQUEST_ID` or `DEVICE:REQUEST_ID`.
 pub(super) fn resolve_request_id(view: &mut dyn ItemView, name: &str, device: DeviceId) -> Result<String> {
@@ -33,7 +33,7 @@ fn list_statuses(response: &mut Response) -> &mut [ActionStatus] {
 impl HouseholdBackend {
     pub(super) async fn create_scope(&self, CreateScope { name, members }: CreateScope) -> Result<ScopeInfo> {
         let request =
-            request::Request::Scope(scope::Request::Create(ScopeRecord::new(rand::random(), &name, &members)?));
+            request::Request::Scope(scope::Request::Create(ScopeRecord::new(ARRIVAL.get().id, &name, &members)?));
         loop {
             self.node.check_archive_available(self.household).await?;
             match self.node.submit_request(self.household, self.principal.clone(), request.clone()).await? {

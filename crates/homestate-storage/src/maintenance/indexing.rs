@@ -29,6 +29,8 @@ use crate::{
 const RUN_SIZE_RATIO: u64 = 2;
 /// Bounds the runs that a lookup reads.
 const MAX_RUN_COUNT: usize = 5;
+/// The runs of an index above one segment and this fraction (1/n) of [`MaxMergeBytes::recent_runs`] are compressed, because space is scarcer than CPU.
+const COMPRESSED_INDEX_DIVISOR: u64 = 4;
 /// Every gate commit looks up system keys, and a lookup scans half a block in each run.
 const USER_TO_SYSTEM_BLOCK_RATIO: usize = 4;
 const MAX_OWN_DICTIONARY_BLOCKS: usize = 4;
@@ -143,10 +145,12 @@ pub fn index_tail(
     };
     let skip_error = (job == Job::Erase && retained_count > 0)
         .then_some(StorageError::NoSpace { required_bytes, usable_bytes: max_bytes.whole_index });
+    let is_index_large =
+        count_run_bytes(&manifest) > options.segment_bytes.max(max_bytes.recent_runs / COMPRESSED_INDEX_DIVISOR);
+    let compression = if is_index_large { Compression::Enabled } else { job.get_compression() };
     manifest.runs.truncate(retained_count);
     let live_positions = encode_positions(&live_positions);
-    let (mut output, mut run) =
-        write_run(cache, changed, &live_positions, retained_count, options, job.get_compression())?;
+    let (mut output, mut run) = write_run(cache, changed, &live_positions, retained_count, options, compression)?;
 
     let files = &mut cache.files;
     manifest.tombstone_ages.record_head(
@@ -165,9 +169,13 @@ pub fn index_tail(
     Ok((manifest, skip_error))
 }
 
+fn count_run_bytes(manifest: &Manifest) -> u64 {
+    manifest.runs.iter().map(|run| run.file.length).sum()
+}
+
 /// Estimates the size of what remains of the runs of `manifest` in a merge of all. Its counts include the tail.
 fn estimate_merged_bytes(manifest: &Manifest) -> u64 {
-    let run_bytes: u64 = manifest.runs.iter().map(|run| run.file.length).sum();
+    let run_bytes = count_run_bytes(manifest);
     let entry_count: u64 = manifest.runs.iter().map(|run| run.entry_count).sum();
     let live_bytes = manifest.segments.iter().map(|segment| segment.live_bytes).sum();
     let mean_entry_bytes = run_bytes.div_ceil(entry_count.max(1));

@@ -321,6 +321,21 @@ fn write_under_a_clock_that_was_ahead_delays_no_erasure() {
 }
 
 #[test]
+fn erasure_is_compacted_although_a_reclaim_has_done_the_queued_indexing() {
+    let mut replica = Replica::create(1);
+    replica.put_items(1..20);
+    // It queues the indexing, which the next writes postpone.
+    replica.storage.checkpoint().unwrap();
+    let retire = |number| Write { operation: Operation::Retire, ..Write::delete(format!("a/{number}")) };
+    replica.apply_writes((0..20).map(retire).collect());
+    replica.storage.reclaim_retired_writes(HOUSEHOLD).unwrap();
+    replica.put_items(20..21);
+    replica.apply_writes(vec![retire(20), Write::put(homestate_core::erasure::HORIZON_KEY, [1, 7])]);
+    replica.storage.run_maintenance().unwrap();
+    assert!(!has_value(&replica.disk, 20));
+}
+
+#[test]
 fn retirement_of_an_index_that_exceeds_the_free_space_completes() {
     let mut replica = Replica::create(1);
     let build_key = |number| String::from_iter(generate_bytes(number, 250).iter().map(|byte| format!("{byte:02x}")));

@@ -451,14 +451,14 @@ fn retire_items(overlay: &mut Overlay<'_>, range: ErasedRange<'_>, are_late: boo
     if writes.is_empty() {
         return Ok(true);
     }
-    overlay.run_transaction(DeviceId::CLOUD, |overlay| {
-        if let Some(id) = range.deleted_scope.filter(|_| are_late) {
+    // The record resets the change feeds of the prefix.
+    if let Some(id) = range.deleted_scope.filter(|_| are_late) {
+        overlay.run_transaction(DeviceId::CLOUD, |overlay| {
             let mut scope = DeletedScope::load(overlay, id)?.unwrap_or(DeletedScope::new(id));
             writes.iter().for_each(|(_, version)| scope.add_late_write(*version));
-            system::write_value(overlay, &DeletedScope::build_key(id), &scope)?;
-        }
-        overlay.record_retirement()
-    })?;
+            system::write_value(overlay, &DeletedScope::build_key(id), &scope)
+        })?;
+    }
     for part in writes.chunks(RETIREMENTS_PER_TRANSACTION) {
         overlay.run_transaction(DeviceId::CLOUD, |overlay| {
             part.iter().try_for_each(|(key, version)| overlay.retire(key, *version))

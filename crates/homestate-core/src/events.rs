@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     DeviceId, Error, Result, Version,
     batch::{Operation, find_entries},
+    erasure::RECORD_PREFIX,
     item::Item,
     membership::DeviceRecord,
     model::{
@@ -207,7 +208,9 @@ pub fn list_pending_effects(view: &mut dyn ItemView, devices: &[DeviceId]) -> Re
 
 /// Reports whether `append` changes an item of a scope that the cloud service may read.
 fn has_item_change(view: &mut dyn ItemView, append: &Append) -> Result<bool> {
-    let is_change = |key: &[u8]| key.first() != Some(&0) || key == RETIREMENT_KEY.as_bytes();
+    let is_change = |key: &[u8]| {
+        key.first() != Some(&0) || key == RETIREMENT_KEY.as_bytes() || key.starts_with(RECORD_PREFIX.as_bytes())
+    };
     let entries =
         append.records.iter().flat_map(|Record { batch, .. }| find_entries(&batch.versions, &batch.keys, is_change));
     let mut scope_ids = BTreeSet::new();

@@ -152,7 +152,7 @@ pub struct Withholding {
 impl Withholding {
     /// Returns the error of a sender that can neither withhold a deleted value nor send it.
     pub fn build_refusal() -> Error {
-        let cause = "a new device would receive a deleted value that the cloud has yet to get; sync either device with the cloud first";
+        let cause = "a new device would receive a deleted value that the cloud has yet to get; sync the device that has it with the cloud first";
         Error::Protocol(cause.to_owned())
     }
 }

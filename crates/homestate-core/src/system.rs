@@ -13,7 +13,9 @@ pub use self::keys::{Audience, Declaration, MergeRule, SystemKey, Writer};
 use crate::{
     Error, Position, Result,
     encoding::append_document,
+    erasure::Erasures,
     item::{CausalContext, Item, PreparedWrite},
+    token::Read,
     view::{ItemView, Transaction},
 };
 
@@ -25,7 +27,7 @@ pub const DAMAGED_REPORT_KEY: &str = SystemKey::DamagedReport.get_key();
 /// Holds the position of the last reupload's end. A receiver behind it gets a staged catch-up,
 /// because it may hold superseded writes that the log counts as seen but never got back.
 pub const REPAIR_HORIZON_KEY: &str = SystemKey::RepairHorizon.get_key();
-/// Written with each retirement that may change a user item's values. Only its position matters.
+/// Written with each retirement, other than an erasure's, that may change a user item's values. Only its position matters.
 pub const RETIREMENT_KEY: &str = SystemKey::Retirement.get_key();
 /// Holds the progress of a running reupload. Format version 1 chose the key.
 pub const REUPLOAD_KEY: &str = SystemKey::Reupload.get_key();
@@ -152,11 +154,19 @@ pub fn get_purge_horizon(view: &mut (impl ItemView + ?Sized)) -> Result<Position
     Ok(read_value(view, PURGE_HORIZON_KEY, Position::max)?.unwrap_or(0))
 }
 
-/// Returns the position from which on every change of a user item is a put or a delete in the log. A change feed whose
-/// cursor precedes it is reset.
-pub fn get_change_horizon(view: &mut (impl ItemView + ?Sized)) -> Result<Position> {
+/// Returns the position from which on every change of a user item, other than an erasure, is a put or a delete in the log.
+fn get_change_horizon(view: &mut (impl ItemView + ?Sized)) -> Result<Position> {
     let retirements = view.get_item(RETIREMENT_KEY)?.versions.into_iter().filter_map(|live| live.position);
     Ok(retirements.fold(get_purge_horizon(view)?, Position::max))
+}
+
+/// Reports whether the log has each change under the stored `prefix` after `position` as a put or a delete. A change feed is
+/// reset otherwise.
+pub fn has_all_changes(view: &mut (impl ItemView + ?Sized), prefix: &str, position: Position) -> Result<bool> {
+    // After a rewind a horizon may be past the head, and a record has no position.
+    Ok(position >= view.get_knowledge()?.cursor.position
+        || (position >= get_change_horizon(view)?
+            && !Erasures::load_after(view, position)?.may_affect(&Read::for_prefix(prefix, false), position)))
 }
 
 /// Returns the position at which the last reupload after a cloud restore ended, or 0.

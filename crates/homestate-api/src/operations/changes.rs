@@ -8,9 +8,11 @@ use std::{
 
 use homestate_core::{
     Knowledge,
+    erasure::DeletedScope,
     log::LogSource,
     scope::Scope,
-    system::get_change_horizon,
+    scope::ScopeId,
+    system::has_all_changes,
     token::{Coverage, ReadPoint, ReadToken, has_seen},
 };
 use schemars::JsonSchema;
@@ -69,9 +71,15 @@ pub fn list_changes(log: &mut dyn LogSource, request: &Changes) -> Result<Change
     // Release 0.1.0 put something else after the dot.
     let previous_page = parts.next().and_then(|text| text.parse::<ReadToken>().ok());
     let since: ReadToken = text.parse()?;
+    // The scope's name had another scope when the cursor was issued.
+    if let Some(id) = ScopeId::from_key(since.read.get_name()).filter(|_| scope.get_id().is_some())
+        && DeletedScope::load(log, id)?.is_some()
+    {
+        return Ok(ChangePage { reset: true, ..page });
+    }
     validate_token_prefix(&since, prefix)?;
     let seen = since.point.resolve_knowledge(log)?;
-    if seen.cursor.position < get_change_horizon(log)?
+    if !has_all_changes(log, prefix, seen.cursor.position)?
         || !has_seen(log, &seen)?
         || !since.is_last_page_covered_by(log)?
         || !previous_page.map_or(Ok(true), |page| page.point.is_covered_by(log))?

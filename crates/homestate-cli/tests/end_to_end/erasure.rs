@@ -534,3 +534,38 @@ fn leader_change_during_a_wait_repeats_no_erasure_and_ends_no_wait() {
     assert_eq!(phone.get_values("health/allergy"), ["penicillin"]);
     phone.call(&["list", "", GIFTS]);
 }
+
+#[test]
+fn only_the_feeds_of_an_erased_prefix_or_a_recreated_scope_are_reset() {
+    let fixture = Fixture::start();
+    let [phone] = fixture.join_owners(["phone"]);
+    phone.call(&["scope", "create", "gifts", "--member=cloud"]);
+    phone.call(&["put", "health/pulse", "70"]);
+    let daemon = phone.start_daemon(&[]);
+    phone.call(&["sync"]);
+    let clients = [HttpClient::for_daemon(&daemon), build_client(&fixture, 0, &fixture.household)];
+    let feeds = [json!({ "prefix": "rule/" }), json!({ "prefix": "health/" }), json!({}), json!({ "scope": "gifts" })];
+    let requests = clients.each_ref().map(|client| {
+        feeds.clone().map(|mut feed| {
+            feed["after"] = client.post("changes", feed.clone())["cursor"].take();
+            feed
+        })
+    });
+    phone.call(&["erase", "health/"]);
+    phone.call(&["scope", "delete", "gifts"]);
+    phone.call(&["scope", "create", "gifts", "--member=cloud"]);
+    for (client, feeds) in clients.iter().zip(requests) {
+        assert_eq!(feeds.map(|feed| client.post("changes", feed)["reset"].take()), [false, true, true, true]);
+    }
+}
+
+#[test]
+fn action_list_of_an_unreadable_scope_is_an_error() {
+    let fixture = Fixture::start();
+    let [laptop, _, outsider] = join_family(&fixture);
+    laptop.call(&["action", "list", GIFTS]);
+    laptop.run(&["action", "list", "--scope=misspelled"]).expect_error("misspelled");
+    outsider.run(&["action", "list", GIFTS]).expect_error("audience");
+    let service = build_client(&fixture, 0, &fixture.household);
+    assert_eq!(service.fetch("POST", "action/list", json!({ "scope": "gifts" })).0, 403);
+}

@@ -116,3 +116,39 @@ fn leaf_approves_a_private_action_that_it_does_not_hold() {
     laptop.call(&["sync"]);
     assert_eq!(laptop.call(&["action", "status", "scarf", "--device", &phone.id])["state"], "committed");
 }
+
+#[test]
+fn first_peer_sync_of_a_leaf_brings_its_scopes() {
+    let fixture = Fixture::start();
+    let [phone] = fixture.join_owners(["phone"]);
+    phone.call(&["scope", "create", "shopping"]);
+    phone.call(&["put", "--scope=shopping", "milk", "1"]);
+    let watch = join_leaf(&fixture, "watch", &["--scopes=shopping"]);
+    phone.call(&["sync"]);
+    let daemon = phone.start_daemon(&["--offline", "--listen=127.0.0.1:0"]);
+    watch.call(&["sync", "--peer", daemon.get_field("listen_address")]);
+    assert_eq!(crate::scopes::get_value(&watch, "--scope=shopping", "milk"), "1");
+}
+
+#[test]
+fn leaf_submits_no_action_in_an_unsubscribed_scope_and_exports_all_unsent_writes_after_its_removal() {
+    let fixture = Fixture::start();
+    let [laptop, phone] = fixture.join_owners(["laptop", "phone"]);
+    ["gifts", "photos"].into_iter().for_each(|name| _ = laptop.call(&["scope", "create", name]));
+    let watch = join_leaf(&fixture, "watch", &["--prefixes=rule/", "--scopes=gifts"]);
+    sync_devices(&[&watch, &phone]);
+    watch
+        .submit_action(&json!({ "request_id": "print", "kind": "print", "scope": "photos" }), &[])
+        .expect_error("photos");
+    phone.call(&["put", "note/train", "relayed"]);
+    let daemon = phone.start_daemon(&["--offline", "--listen=127.0.0.1:0"]);
+    watch.call(&["sync", "--peer", daemon.get_field("listen_address")]);
+    watch.call(&["put", "--scope=gifts", "idea", "own"]);
+    laptop.call(&["sync"]);
+    laptop.call(&["device", "remove", &watch.id]);
+    watch.run(&["sync"]).expect_error("removed");
+    for (arguments, value) in [(&["export"][..], "relayed"), (&["export", "--scope=gifts"], "own")] {
+        let export = watch.run(arguments);
+        assert!(export.exit_code == Some(0) && export.stdout.contains(value), "{export:?}");
+    }
+}

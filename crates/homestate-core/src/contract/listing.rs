@@ -71,6 +71,7 @@ pub fn query_actions(
     unfinished: Vec<ActionStatus>,
 ) -> Result<ActionList> {
     query.kind.iter().try_for_each(|kind| crate::model::validate_name("kind", kind))?;
+    crate::scope::Scope::open(view, query.scope.as_deref())?;
     let build_error = || Error::InvalidInput("the page cursor is malformed; pass it unchanged".to_owned());
     let after = query.page.as_deref().map(|page| SortKey::parse(page).ok_or_else(build_error)).transpose()?;
     let (scopes, limit) = (Scopes::load(view)?, query.limit.unwrap_or(usize::MAX));

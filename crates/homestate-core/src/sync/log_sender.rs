@@ -16,7 +16,7 @@ use crate::{
     encoding::encode_positions,
     knowledge::VersionVector,
     leaf::LeafMode,
-    log::{CatchUpEndCache, LogSource, RequiredBatch},
+    log::{CatchUpEndCache, LogSource, RequiredBatch, Withholding},
     record::Record,
     wire::{
         CatchUpEnd, Hello, LogChunk, Message, StagedCatchUp,
@@ -93,7 +93,12 @@ impl LogSender {
         }
         // A new replica must not learn what the household has deleted or overwritten.
         if (sent_position == 0 || precedes_enrollment) && hello.reupload.is_none() {
-            let withholding = log.plan_withholding(&sender.held)?;
+            // A leaf that reloads its log is not new.
+            let is_new = hello.knowledge.cursor.position == 0 || precedes_enrollment;
+            let withholding = match log.plan_withholding(&sender.held) {
+                Err(error) if !is_new && error == Withholding::build_refusal() => Withholding::default(),
+                result => result?,
+            };
             let (head, positions) = (sender.initial_head, log.get_live_positions()? - withholding.positions);
             if positions.len() < head || !withholding.required_writes.is_empty() {
                 let staging = sender.get_or_start_staging();
@@ -207,7 +212,39 @@ impl LogSender {
         log: &mut (impl LogSource + ?Sized),
         partial: Option<&PartialMessage>,
     ) -> Result<Option<Message>> {
-        let mut head = log.get_head()?;
+        let head = log.get_head()?;
+        let message = self.poll_message_through(log, head, partial)?;
+        // Each message to a leaf waits for the archive. By then the head has moved, so its catch-up needs a fixed end.
+        if let (Some(staging), Some(leaf)) = (&mut self.staging, &self.leaf)
+            && staging.pinned_end.is_none()
+            && matches!(message, Some(Message::Log(_)))
+            && self.sent_position >= log.get_compaction_horizon()?
+        {
+            staging.pinned_end = Some(staging.build_end(log, Some(leaf), &self.held)?);
+        }
+        Ok(message)
+    }
+
+    /// As [`Self::poll_message`], for the log through `end`. Returns `None` also if only a catch-up can deliver that part.
+    pub(super) fn poll_prefix(
+        &mut self,
+        log: &mut (impl LogSource + ?Sized),
+        end: Cursor,
+        partial: Option<&PartialMessage>,
+    ) -> Result<Option<Message>> {
+        if self.staging.is_some() || !(log.get_compaction_horizon()?..end.position).contains(&self.sent_position) {
+            return Ok(None);
+        }
+        let is_within_end = |partial: &&PartialMessage| matches!(partial.extent, Extent::Log { through } if through.position <= end.position);
+        self.poll_message_through(log, end, partial.filter(is_within_end))
+    }
+
+    fn poll_message_through(
+        &mut self,
+        log: &mut (impl LogSource + ?Sized),
+        mut head: Cursor,
+        partial: Option<&PartialMessage>,
+    ) -> Result<Option<Message>> {
         if let Some(staging) = &mut self.staging
             && let Some(end) = &staging.pinned_end
         {

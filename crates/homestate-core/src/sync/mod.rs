@@ -27,6 +27,11 @@ pub use self::{
 };
 use crate::{Error, Result, Version, batch::Batch, knowledge::VersionVector, view::ItemView};
 
+/// Ends a session whose download a change of the leaf's subscription has outdated. The next one continues.
+pub fn build_resubscription_error() -> Error {
+    Error::Protocol("the leaf's subscription has changed during the session".to_owned())
+}
+
 /// Checks that `view` has the predecessor of each actor's first write in `batch`.
 pub fn check_sequences(view: &mut (impl ItemView + ?Sized), batch: &Batch) -> Result<()> {
     for range in batch.versions.get_actors() {

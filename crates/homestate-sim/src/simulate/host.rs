@@ -123,6 +123,11 @@ impl HostIo for SimulatedIo<'_> {
         self.archive_progress
     }
 
+    /// Where rounds are full after one step, the disks are also short of space for an erasure.
+    fn get_erasure_allowance(&self, _is_erasing: bool) -> Option<u64> {
+        (self.settings.limits.max_round_bytes == 1).then_some(16 << 10)
+    }
+
     fn get_store_idle_timeout_ms(&self) -> u64 {
         if self.settings.has_faults { self.settings.store_idle_timeout_ms } else { DEFAULT_STORE_IDLE_TIMEOUT_MS }
     }

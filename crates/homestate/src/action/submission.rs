@@ -412,6 +412,8 @@ fn evaluate_action(step: &mut Step<'_, '_>, entries: &[Entry], action: &Action) 
         let status = ActionStatus::for_submission(&submission, id.device, ActionState::Held);
         return Ok(Evaluation::Untracked(submission.into(), status.with_cause(build_sent_cause()).into()));
     } else {
+        let scope_id = homestate_core::scope::ScopeId::from_name(&submission.request_id);
+        scope_id.iter().try_for_each(|id| step.transaction.check_subscribed(&id.build_prefix()))?;
         submission.iter_writes().try_for_each(|write| step.transaction.check_subscribed(&write.key))?;
         step.holder.drop_confirmed_commits(step.transaction)?;
         let context = step.get_local_context(&submission);

@@ -218,10 +218,15 @@ pub(super) async fn sync_once(
 ) -> Result<CallProgress> {
     let mut progress = CallProgress::default();
     let exchange = async {
-        let mut link = connect_peer(context, address, stream).await?;
-        link.modify_exchange().request_sync();
-        let result = run_until_completed(context, &mut link, &mut progress).await;
-        Ok::<_, Error>((link, result))
+        let (can_dial, mut stream) = (stream.is_none(), stream);
+        loop {
+            let mut link = connect_peer(context, address, stream.take()).await?;
+            link.modify_exchange().request_sync();
+            match run_until_completed(context, &mut link, &mut progress).await {
+                Err(error) if can_dial && is_resubscription(&error) => link.close(Some(&error)).await,
+                result => return Ok::<_, Error>((link, result)),
+            }
+        }
     };
     let result = match tokio::time::timeout(timeout, context.run_unless_suspended(exchange.boxed())).await {
         Ok(Ok((link, result))) => {
@@ -239,6 +244,12 @@ pub(super) async fn sync_once(
         .update_sync_state(|state| state.last_peer_error = result.as_ref().err().map(describe_peer_error).or(silence));
     context.save_changes().await;
     result.map(|()| progress)
+}
+
+/// Reports whether the leaf at either end has changed its subscription, as it does when it learns of a subscribed scope.
+fn is_resubscription(error: &Error) -> bool {
+    matches!(error, Error::Core(cause) | Error::Closed(crate::CloseReason::Failed(cause))
+        if *cause == homestate_core::sync::build_resubscription_error())
 }
 
 async fn run_until_completed(context: &Arc<Context>, link: &mut Link, progress: &mut CallProgress) -> Result<()> {

@@ -74,7 +74,7 @@ impl Store {
                 has_more: false,
                 is_reset: false,
             };
-            let Some(seen) = transaction.find_change_start(since)? else {
+            let Some(seen) = transaction.find_prefix_change_start(since, prefix)? else {
                 return Ok(ChangePage { is_reset: true, ..page });
             };
             let resumption = transaction.scan_unseen_writes(&seen, |header, is_at_boundary| {
@@ -93,10 +93,16 @@ impl Store {
 }
 
 impl StoreTransaction<'_> {
-    /// Returns what the read `since` saw, or `None` if the changes after it are no longer known.
+    /// As [`Self::find_prefix_change_start`], for the keys of any scope.
     pub(super) fn find_change_start(&mut self, since: &ReadToken) -> Result<Option<Knowledge>> {
+        let horizon = homestate_core::erasure::get_horizon(self)?.min(self.state.head.position);
+        Ok(self.find_prefix_change_start(since, "")?.filter(|seen| seen.cursor.position >= horizon))
+    }
+
+    /// Returns what the read `since` saw, or `None` if the later changes under the stored `prefix` are no longer known.
+    fn find_prefix_change_start(&mut self, since: &ReadToken, prefix: &str) -> Result<Option<Knowledge>> {
         let seen = since.point.resolve_knowledge(self)?;
-        let is_known = seen.cursor.position >= system::get_change_horizon(self)?.min(self.state.head.position)
+        let is_known = system::has_all_changes(self, prefix, seen.cursor.position)?
             && token::has_seen(self, &seen)?
             && since.is_last_page_covered_by(self)?;
         Ok(is_known.then_some(seen))

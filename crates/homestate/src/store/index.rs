@@ -33,6 +33,9 @@ use crate::{Error, Result};
 /// Bounds the memory of buffered updates to about 3 MB.
 const MAX_BUFFERED_UPDATES: usize = 16_384;
 
+/// Stands for the `read_position` of a pending put whose writer had not seen an erasure of its key.
+const MISSED_ERASURE_POSITION: Position = Position::MAX;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Location {
     Log { position: Position, is_shadowed: bool },
@@ -81,12 +84,12 @@ impl IndexRow {
         self.iter_visible(state.head.position).all(|entry| entry.value_bytes.is_none())
     }
 
-    /// Reports whether a pending put from below the purge horizon supersedes no live put, so that
+    /// Reports whether a pending put from below the purge horizon or an erasure supersedes no live put, so that
     /// the authority will flag it with a delete marker.
     pub fn needs_delete_marker(&self, state: &State) -> bool {
         let mut puts = self.entries.iter().filter(|entry| entry.value_bytes.is_some()).map(|entry| entry.location);
         puts.clone()
-            .any(|put| matches!(put, Location::Pending { read_position } if read_position < state.purge_horizon))
+            .any(|put| matches!(put, Location::Pending { read_position } if read_position < state.purge_horizon || read_position == MISSED_ERASURE_POSITION))
             && !puts.any(
                 |put| matches!(put, Location::Log { position, is_shadowed: true } if position <= state.head.position),
             )
@@ -122,6 +125,13 @@ impl IndexRow {
                 self.entries.retain(|entry| !is_superseded(entry) || entry.get_position() <= Some(head));
                 Location::Log { position, is_shadowed: false }
             }
+            Placement::MissedErasure => {
+                let entries = self.entries.iter_mut().filter(|entry| entry.version == update.version);
+                let location = Location::Pending { read_position: MISSED_ERASURE_POSITION };
+                return entries
+                    .filter(|entry| entry.get_position().is_none())
+                    .for_each(|entry| entry.location = location);
+            }
             Placement::Unstaged { position } => {
                 return self.entries.retain(|entry| entry.get_position() != Some(position));
             }
@@ -141,6 +151,8 @@ pub(super) enum Placement {
     },
     /// The write is still pending, and supersedes again what it names.
     Reapplied,
+    /// The writer of this pending put had not seen an erasure of its key.
+    MissedErasure,
     Log {
         position: Position,
         was_pending: bool,

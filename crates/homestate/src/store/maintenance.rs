@@ -71,6 +71,16 @@ impl Store {
         Ok(())
     }
 
+    /// Starts a pass without a step, unless one is running. Later maintenance continues it. For simulations.
+    #[doc(hidden)]
+    pub fn begin_compaction(&self) -> Result<()> {
+        let mut pass = self.compaction.lock();
+        if pass.is_none() {
+            *pass = Some(self.write_without_maintenance(|transaction| start_compaction(transaction, false))?);
+        }
+        Ok(())
+    }
+
     /// Drops every superseded write that the cloud has confirmed, and removes it from the files.
     pub fn compact(&self) -> Result<()> {
         let mut pass = self.compaction.lock();

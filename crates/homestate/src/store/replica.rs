@@ -467,9 +467,10 @@ pub(super) fn rewrite_keyed_index(
     writer.finish(&mut transaction.state)
 }
 
-/// Reloads the purge horizon, and updates the row of each pending write.
+/// Reloads the purge horizon and the erasures, and updates the row of each pending write.
 pub(super) fn reapply_pending_writes(transaction: &mut StoreTransaction<'_>) -> Result<()> {
     transaction.state.purge_horizon = system::get_purge_horizon(transaction)?;
+    transaction.erasures = None;
     let unpositioned = transaction.state.unpositioned.clone();
     pending::scan_writes(transaction.connection, &unpositioned, &VersionVector::default(), |header, _| {
         transaction.update_index(&header, 0, Placement::Reapplied).map(ControlFlow::Continue)

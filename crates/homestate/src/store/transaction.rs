@@ -6,6 +6,7 @@ use homestate_core as core;
 use homestate_core::{
     ActorId, Cursor, HouseholdId, Knowledge, Position, Version,
     batch::{self, Operation, WriteHeader},
+    erasure::Erasures,
     item::{Item, PreparedWrite},
     knowledge::VersionVector,
     limits::MAX_PAGE_VALUE_BYTES,
@@ -49,6 +50,8 @@ pub struct StoreTransaction<'a> {
     pub(super) read_ahead: Option<ReadAhead>,
     pub(super) state: State,
     updates: UpdateBuffer,
+    /// Loaded by the first pending put that may precede one. Clear it when the log gains a record.
+    pub(super) erasures: Option<Erasures>,
     /// The version of this store's last write since it was opened.
     pub(super) last_local_version: Option<Version>,
     /// The row of the last local write, until it is marked as the end of its transaction.
@@ -84,6 +87,7 @@ impl<'a> StoreTransaction<'a> {
             read_ahead: None,
             state,
             updates: UpdateBuffer::default(),
+            erasures: None,
             last_local_version,
             unterminated_id: None,
             user_write_bytes: 0,
@@ -198,10 +202,31 @@ impl<'a> StoreTransaction<'a> {
         value_bytes: usize,
         placement: Placement,
     ) -> Result<()> {
-        self.item_cache.invalidate_key(header.key);
         self.may_change_revocations |= Revocations::depends_on_key(header.key);
+        let misses_erasure =
+            matches!(placement, Placement::Pending { .. } | Placement::Reapplied) && self.misses_erasure(header)?;
+        self.item_cache.invalidate_key(header.key);
         self.updates.push(header, value_bytes, placement);
+        if misses_erasure {
+            self.updates.push(header, 0, Placement::MissedErasure);
+        }
         if self.updates.is_full() { self.flush_index() } else { Ok(()) }
+    }
+
+    /// Reports whether the log has an erasure of the key of the put `header` that its writer had not seen.
+    fn misses_erasure(&mut self, header: &WriteHeader<'_>) -> Result<bool> {
+        // An erasure arrives by a catch-up, which raises the compaction horizon. A reupload's positions are of a lost log.
+        if header.read_position >= self.state.compaction_horizon
+            || header.operation != Operation::Put
+            || core::system::is_system_key(header.key)
+            || self.state.is_reuploading
+        {
+            return Ok(false);
+        }
+        if self.erasures.is_none() {
+            self.erasures = Some(Erasures::load_after(self, 0)?);
+        }
+        Ok(self.erasures.as_ref().is_some_and(|erasures| erasures.covers(header.key, header.read_position)))
     }
 
     /// Writes everything that is buffered, before the commit.

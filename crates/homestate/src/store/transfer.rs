@@ -166,17 +166,18 @@ impl ScopedStore<'_> {
             let leaf = super::leaf::LeafState::load(transaction)?;
             let prefixes = leaf.as_ref().map_or_else(|| vec![prefix.clone()], |leaf| leaf.list_held_prefixes(prefix));
             let tokens = prefixes.iter().map(|prefix| transaction.get_prefix_token(prefix)).collect::<Result<_>>()?;
-            // A leaf's own unsent write stays exportable after it has unsubscribed.
+            // A leaf's own unsent write stays exportable after it has unsubscribed. An erased store has only unsent writes.
             let is_own = |item: &Item| item.versions.iter().any(|live| live.device == self.store.principal.device);
             visit_sorted_items(transaction, scope, prefix, |item| {
-                let is_held = leaf.as_ref().is_none_or(|leaf| leaf.holds(&item.key) || is_own(&item));
+                let is_held =
+                    self.store.is_erased() || leaf.as_ref().is_none_or(|leaf| leaf.holds(&item.key) || is_own(&item));
                 if is_held { write_item(item) } else { Ok(()) }
             })?;
             Ok((tokens, None))
         })?;
         output.flush()?;
         salvaged.iter().try_for_each(check_salvage)?;
-        if salvaged.is_none() && scope_name.is_some() && self.store.is_leaf() {
+        if salvaged.is_none() && scope_name.is_some() && self.store.is_leaf() && !self.store.is_erased() {
             self.store.read(|transaction| Ok(transaction.check_subscribed(prefix)?))?;
         }
         if unreadable_count > 0 {

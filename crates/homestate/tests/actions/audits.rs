@@ -178,6 +178,10 @@ fn erasure_removes_only_its_keys_from_a_record() {
 fn listing_is_newest_first_in_pages_and_filters() {
     let mut world = World::create_with_shares([300, 0, 0]);
     set_device_clocks(&world);
+    let gifts = homestate_core::scope::ScopeRecord::new(2, "gifts", &[]).unwrap();
+    world
+        .send_as_operator(homestate_core::request::Request::Scope(homestate_core::scope::Request::Create(gifts)))
+        .unwrap();
     let start_ms = world.now_ms;
     for (index, action) in [
         (LAPTOP, build_purchase("m", 1)),

@@ -414,7 +414,7 @@ fn peer_refuses_a_new_device_until_the_cloud_has_a_value_that_another_device_del
         let get_knowledge = |store: &Store| store.read(|transaction| Ok(transaction.get_knowledge()?)).unwrap();
         let expected = get_knowledge(&network.stores[tablet]);
         let error = network.try_sync(tablet, Some(HUB)).unwrap_err();
-        assert!(error.to_string().contains("sync either device with the cloud first"), "{error}");
+        assert!(error.to_string().contains("sync the device that has it with the cloud first"), "{error}");
         assert_eq!(get_knowledge(&network.stores[tablet]), expected);
 
         network.sync_cloud(HUB);

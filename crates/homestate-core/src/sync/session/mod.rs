@@ -21,7 +21,7 @@ use super::{
     uploader::MAX_BATCH_RAW_BYTES,
 };
 use crate::{
-    DeviceId, Error, Knowledge, Position, Result,
+    DeviceId, Knowledge, Position, Result,
     id::HolderId,
     leaf::{LeafMode, LeafRequest},
     log::Replica,
@@ -405,7 +405,7 @@ impl Session {
         if let Some(state) = &self.channel.upload_state {
             return match state.leaf_revision == leaf.map(|leaf| leaf.revision) {
                 true => Ok(()),
-                false => Err(Error::Protocol("the leaf's subscription has changed during the session".to_owned())),
+                false => Err(super::build_resubscription_error()),
             };
         }
         self.queue_hello(Hello {

@@ -1,11 +1,13 @@
 //! What only a session between two devices has: each also plays the authority's part, and sends its log.
 
+use std::collections::VecDeque;
+
 use super::{Output, PEER_BACKLOG_CONFIRMATION, channel::Channel, leaf_link::LeafLink};
 use crate::{
-    Cursor, DeviceId, Error, Result,
+    Cursor, DeviceId, Error, Position, Result,
     knowledge::VersionVector,
     log::Replica,
-    membership::precedes_enrollment,
+    membership::{get_device, list_devices, precedes_enrollment},
     sync::{
         LogSender, get_seen,
         log_receiver::build_divergence_error,
@@ -14,6 +16,9 @@ use crate::{
     },
     wire::{CatchUpEnd, Hello, Message, Welcome, Writes, resumption::RemotePartial},
 };
+
+/// Of the messages to a leaf that wait for the archive. One more message may exceed it.
+const MAX_DEFERRED_BYTES: usize = 1 << 20;
 
 #[derive(Debug)]
 pub(super) struct PeerSession {
@@ -24,6 +29,9 @@ pub(super) struct PeerSession {
     leaf_link: Option<LeafLink>,
     /// The cursor in the peer's `Hello`, if the peer is a leaf.
     leaf_cursor: Option<Cursor>,
+    /// The next messages to a leaf, and the head at which they were built. They wait until that is archived.
+    deferred_messages: VecDeque<Message>,
+    deferred_position: Position,
     /// The last [`Message::Archived`] or [`Message::AwaitingArchive`] that was sent.
     archive_notice: Option<Message>,
     /// The replica's head at the last call.
@@ -39,6 +47,8 @@ impl PeerSession {
             log_sender,
             leaf_link,
             leaf_cursor,
+            deferred_messages: VecDeque::new(),
+            deferred_position: 0,
             archive_notice,
             checked_head: Cursor::default(),
             manifest: PeerManifest::default(),
@@ -55,8 +65,40 @@ impl PeerSession {
         Ok(())
     }
 
-    /// Writes without a position depend on the log, so the log goes first.
+    /// A leaf gets only what depends on an archived log, as its own cursor is. The head may never be archived while it is the
+    /// head, so the leaf gets the archived prefix, and later the messages that were built at an earlier head.
     pub fn poll_message(&mut self, channel: &mut Channel, replica: &mut (impl Replica + ?Sized)) -> Result<Output> {
+        let (Some(leaf_cursor), Some(log_sender)) = (self.leaf_cursor, &mut self.log_sender) else {
+            return self.build_message(channel, replica);
+        };
+        let (head, archived_cursor) = (replica.get_head()?, replica.read_archived_cursor()?.unwrap_or_default());
+        let archived_position = archived_cursor.position.max(leaf_cursor.position);
+        if self.deferred_messages.is_empty() {
+            if head.position <= archived_position {
+                return self.build_message(channel, replica);
+            }
+            let partial = channel.remote_partial.get_resumable();
+            if let Some(message) = log_sender.poll_prefix(replica, archived_cursor, partial)? {
+                return Ok(Output::Message(message));
+            }
+            let mut byte_count = 0;
+            while byte_count < MAX_DEFERRED_BYTES
+                && let Output::Message(message) = self.build_message(channel, replica)?
+            {
+                byte_count += message.get_bulk_bytes();
+                self.deferred_messages.push_back(message);
+            }
+            self.deferred_position = head.position;
+        }
+        let message = self.deferred_messages.pop_front_if(|_| self.deferred_position <= archived_position);
+        Ok(message
+            .map(Output::Message)
+            .or_else(|| self.take_archive_notice(Message::AwaitingArchive))
+            .unwrap_or(Output::Blocked))
+    }
+
+    /// Writes without a position depend on the log, so the log goes first.
+    fn build_message(&mut self, channel: &mut Channel, replica: &mut (impl Replica + ?Sized)) -> Result<Output> {
         let log_output = match &mut self.leaf_link {
             Some(link) => link.poll_obstacle(channel, replica)?.unwrap_or(Output::Exhausted),
             None => self.poll_log(channel, replica)?,
@@ -79,7 +121,6 @@ impl PeerSession {
         (self.archive_notice.replace(notice.clone()).as_ref() != Some(&notice)).then_some(Output::Message(notice))
     }
 
-    /// A leaf gets the log only while its whole is known to be archived, as a leaf's own cursor is.
     fn poll_log(&mut self, channel: &mut Channel, replica: &mut (impl Replica + ?Sized)) -> Result<Output> {
         let Some(log_sender) = &mut self.log_sender else { return Ok(Output::Blocked) };
         let archived_cursor = replica.read_archived_cursor()?;
@@ -87,9 +128,6 @@ impl PeerSession {
             let head = replica.get_head()?;
             if head.position < leaf_cursor.position || head.position == 0 {
                 return Ok(Output::Exhausted);
-            }
-            if head != leaf_cursor && archived_cursor != Some(head) {
-                return Ok(self.take_archive_notice(Message::AwaitingArchive).unwrap_or(Output::Blocked));
             }
             log_sender.require_position(head.position);
         }
@@ -195,6 +233,14 @@ impl PeerSession {
             return Ok(());
         }
         let is_new = precedes_enrollment(replica, self.device, cursor.position)?;
+        // A device that has enrolled after this log is new too, although it has its own log from the cloud.
+        if !is_new
+            && cursor.position > head
+            && get_device(replica, self.device)?.is_none()
+            && !list_devices(replica)?.is_empty()
+        {
+            replica.plan_withholding(&hello.knowledge.unpositioned)?;
+        }
         let log_sender = self.log_sender.insert(LogSender::new(replica, hello, is_new)?);
         log_sender.max_batch_raw_bytes = channel.config.max_batch_raw_bytes;
         if log_sender.needs_pinned_end(hello) {

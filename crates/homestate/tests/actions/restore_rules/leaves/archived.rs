@@ -120,3 +120,56 @@ fn a_leaf_gets_a_decision_and_its_permit_only_once_they_are_archived() {
     assert_committed(&world.get_status(WATCH, "first"));
     assert_eq!(world.effects.len(), 1);
 }
+
+#[test]
+fn a_catch_up_from_the_cloud_ends_although_the_head_is_never_archived() {
+    let mut world = create_archived_world();
+    world.put_from_cloud("note/a", "service");
+    world.get_store(WATCH).subscribe_prefix("note/").unwrap();
+    world.connect(WATCH);
+    for _ in 0..10 {
+        let head = world.get_head();
+        world.put_from_cloud("sensor", "steady");
+        world.authority.set_archive_progress(ArchiveProgress::Through(head));
+        world.deliver_messages();
+    }
+    assert_eq!(read_values(&world, WATCH, "note/a"), ["service"]);
+}
+
+#[test]
+fn a_sync_with_a_hub_ends_although_its_head_is_never_archived() {
+    for prefix in ["rule/", "note/"] {
+        let (mut world, key) = (create_archived_world(), format!("{prefix}a"));
+        world.connect(PHONE);
+        world.put_from_cloud(&key, "service");
+        world.deliver_messages();
+        world.get_store(WATCH).subscribe_prefix(prefix).unwrap();
+        let mut exchanges = [PHONE, WATCH].map(|other| Exchange::for_peer(get_device_id(other)));
+        let (mut messages, mut events) = (Vec::new(), Vec::new());
+        for _ in 0..10 {
+            let step = exchanges[0].run_step(world.get_store(WATCH), messages, usize::MAX);
+            events.extend(step.events);
+            messages = exchanges[1].run_step(world.get_store(PHONE), step.messages, usize::MAX).messages;
+            let head = world.get_head();
+            world.put_from_cloud("sensor", "steady");
+            world.authority.set_archive_progress(ArchiveProgress::Through(head));
+            world.deliver_messages();
+        }
+        assert_eq!(read_values(&world, WATCH, &key), ["service"]);
+        assert!(events.contains(&Event::Synchronized), "{events:?}");
+    }
+}
+
+#[test]
+fn an_offline_hub_gives_a_leaf_the_archived_prefix_of_its_log() {
+    let mut world = create_archived_world();
+    world.put_from_cloud("rule/a", "archived");
+    sync_with_archive(&mut world, PHONE);
+    world.put_from_cloud("rule/b", "unarchived");
+    world.sync(PHONE);
+    assert_eq!(run_peer_session(&world, WATCH, PHONE), PeerResult::Stalled);
+    assert_eq!(
+        [read_values(&world, WATCH, "rule/a"), read_values(&world, WATCH, "rule/b")],
+        [vec!["archived"], vec![]]
+    );
+}

@@ -119,3 +119,70 @@ fn two_leaves_at_the_same_cursor_exchange_their_writes() {
     [other, PHONE].into_iter().for_each(|index| world.sync(index));
     assert_eq!(read_values(&world, PHONE, "rule/a"), ["watch"]);
 }
+
+#[test]
+fn a_subscription_does_not_make_a_leaf_a_new_device() {
+    let mut world = create_world();
+    world.sync_all();
+    put(&world, LAPTOP, "door-code", "1234");
+    world.sync_peers(LAPTOP, PHONE);
+    world.get_store(PHONE).get("door-code").unwrap();
+    world.get_store(PHONE).delete("door-code").unwrap();
+    put(&world, PHONE, "note/a", "phone");
+    world.get_store(WATCH).subscribe_prefix("note/").unwrap();
+    sync_watch_with(&world, PHONE);
+    assert_eq!(read_values(&world, WATCH, "note/a"), ["phone"]);
+}
+
+#[test]
+fn a_new_device_with_the_clouds_log_still_gets_no_deleted_value() {
+    for subscription in [None, Some(LeafSubscription::for_prefixes([""]))] {
+        let mut world = create_world();
+        world.sync_all();
+        put(&world, LAPTOP, "door-code", "1234");
+        world.sync_peers(LAPTOP, PHONE);
+        world.get_store(PHONE).get("door-code").unwrap();
+        world.get_store(PHONE).delete("door-code").unwrap();
+        let guest = world.enroll_store(subscription);
+        world.sync(guest);
+        let result = run_peer_session(&world, guest, PHONE);
+        assert!(matches!(&result, PeerResult::Failed(cause) if cause.contains("a deleted value")), "{result:?}");
+        assert_eq!(count_pending_writes(&world, guest), 0);
+        world.sync(PHONE);
+        assert_eq!(run_peer_session(&world, guest, PHONE), PeerResult::Synchronized);
+    }
+}
+
+#[test]
+fn a_put_is_flagged_beside_an_erasure_from_a_peer_and_stays_so() {
+    for index in [LAPTOP, WATCH] {
+        let mut world = create_world();
+        let value = "120/80 ".repeat(2000);
+        put(&world, PHONE, "rule/record", &value);
+        [PHONE, index].into_iter().for_each(|index| world.sync(index));
+        put(&world, index, "rule/record", &format!("{value}first"));
+        let stale_token = world.get_store(index).list("rule/").unwrap().token;
+        let erasure = Request::Erasure(core::erasure::Request::Erase { id: 1, prefix: "rule/".into() });
+        world.send_as_operator(erasure).unwrap();
+        world.sync(PHONE);
+        put(&world, PHONE, "rule/later", "phone");
+        assert_eq!(run_peer_session(&world, index, PHONE), PeerResult::Synchronized);
+        let list_conflicts = |world: &World, index| {
+            // It is no read of the handle, whose next put would resolve the conflict.
+            let items = world.get_store(index).read(|view| Ok(view.list_items("rule/", None, 9)?)).unwrap();
+            Vec::from_iter(items.into_iter().filter(|item| item.is_conflict()).map(|item| item.key))
+        };
+        [index, PHONE].into_iter().for_each(|index| assert_eq!(list_conflicts(&world, index), ["rule/record"]));
+        let store = world.get_store(index);
+        store.put("rule/record", format!("{value}second")).unwrap();
+        store
+            .save_transaction(&[homestate::Write {
+                replaces: Some(stale_token),
+                ..homestate::Write::put("rule/new", "")
+            }])
+            .unwrap();
+        assert_eq!(list_conflicts(&world, index), ["rule/new", "rule/record"]);
+        world.sync(index);
+        assert_eq!(list_conflicts(&world, index), ["rule/new", "rule/record"]);
+    }
+}

@@ -1,0 +1,15 @@
+# A new device that had synchronized with the cloud got a deleted value from a peer
+
+**Found by** a model tester of earlier fixes.
+
+**Symptom.** The value was in the new store's files, although the device had followed the refusal's advice.
+
+**Cause.** A device counted as new only while its own log lacked its enrollment.
+
+**Fix.** It is also new while the peer's log lacks that. The refusal now names the one remedy, a sync of the peer with the cloud.
+
+**Siblings.** Open: a peer that learns of the enrollment from a third device, and still has not reached the cloud, sends the value.
+
+**Test.** `a_new_device_with_the_clouds_log_still_gets_no_deleted_value`.
+
+**Cost.** The refusal lasts longer. The value cannot be omitted, because the delete may prove unauthorized (K150).

@@ -2,6 +2,7 @@
 
 mod clients;
 mod properties;
+mod unread_versions;
 
 use serde_json::json;
 

@@ -15,7 +15,7 @@ use super::{
     log_gap, outbox,
     permit::request_permit,
     relations::{Readiness, RelatedWrites, check_dependencies},
-    success_writes::store_success_writes,
+    success_writes::{find_pending_predecessors, store_success_writes},
     suspension::find_suspension,
     sync_wait::{SyncWaits, WaitingAction},
     watch::add_watch,
@@ -364,9 +364,11 @@ impl<'a> Evaluation<'a> {
         }
         if !self.input.content.principal.has_store() {
             add_watch(context, id, &submission.reads, position)?;
+            let pending = find_pending_predecessors(context.transaction, id, submission)?;
+            Predecessors::append(context.transaction, id, pending.into_iter().map(|(_, action)| action).collect())?;
         }
         store_success_writes(context.transaction, id, submission)?;
-        let mut writes = resolve_listed_writes(context.transaction, submission)?;
+        let mut writes = resolve_listed_writes(context.transaction, submission, &submission.writes)?;
         Predecessors::extend_bases(context.transaction, id, &mut writes)?;
         if let relations = &submission.extension.relations
             && !relations.is_empty()
@@ -411,7 +413,7 @@ impl<'a> Evaluation<'a> {
             insert_record(context.transaction, id, &self.record)?;
         }
         waits.remove_action(context, id)?;
-        if !submission.writes.is_empty() {
+        if submission.iter_writes().next().is_some() {
             Predecessors::delete(context.transaction, id)?;
         }
         match &submission.extension.relations {

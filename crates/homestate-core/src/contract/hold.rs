@@ -224,7 +224,7 @@ pub(super) fn store_content(
 
 /// Returns the other held actions of the submitter of `id` that write a key of `submission`. A device lists those itself.
 fn find_held_predecessors(view: &mut dyn ItemView, id: &ActionId, submission: &Submission) -> Result<Predecessors> {
-    let mut free_counts = BTreeMap::from_iter(submission.writes.iter().map(|write| (&write.key, MAX_PREDECESSORS)));
+    let mut free_counts = BTreeMap::from_iter(submission.iter_writes().map(|write| (&write.key, MAX_PREDECESSORS)));
     let mut predecessors = Predecessors::default();
     for (held_id, _) in HoldIndex::load(view)?.0.iter().rev().filter(|(held, _)| held.device == id.device && held != id)
     {

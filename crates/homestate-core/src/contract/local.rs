@@ -237,7 +237,7 @@ fn insert_local_record(
     clear_refusal(transaction, &submission.reads, &mut record)?;
     let id = ActionId::new(&submission.request_id, principal.device);
     insert_record(transaction, &id, &record)?;
-    if record.get_commit().is_none() && !submission.writes.is_empty() {
+    if record.get_commit().is_none() && submission.iter_writes().next().is_some() {
         super::Predecessors::delete(transaction, &id)?;
     }
     Ok(record)

@@ -67,7 +67,7 @@ pub use self::{
         continue_settlement, has_due_reported_writes, has_due_settlement, has_reported_writes, restore_decision,
     },
     resume::{Answer, DeferredRequest, postpone_action, resume_action},
-    success_writes::apply_success_writes,
+    success_writes::{apply_success_writes, find_pending_predecessors},
     sync_wait::{build_full_gate_cause, get_version_1_restore_hold, has_revertible_write_off, list_sync_wait_ids},
     untrusted::UntrustedResult,
     watch::{

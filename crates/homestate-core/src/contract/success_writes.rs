@@ -3,13 +3,16 @@
 //! A submitter that records the success applies them in the same transaction, offline too. Otherwise the authority does when
 //! it sees the outcome. A receipt tells each that the other has.
 
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ActionId, ActionRecord, Commit, Executor, MAX_OVERWRITES, Outcome, Overwrites, Relations, Submission, WriteId,
+    ActionId, ActionRecord, Commit, ContentHash, Executor, MAX_OVERWRITES, Outcome, Overwrites, Predecessors,
+    Relations, Submission, WriteId,
     checks::{find_current_principal, find_write_violation},
-    get_policy,
+    get_policy, get_record,
     relations::RelatedWrites,
+    write_basis::resolve_listed_writes,
 };
 use crate::{
     Cursor, DeviceId, Result,
@@ -22,6 +25,8 @@ use crate::{
 };
 
 const SUCCESS_WRITES_PREFIX: &str = SystemKey::SuccessWrites.get_prefix();
+/// Bounds the cost of [`find_pending_predecessors`]. The write of a further action stays as a conflict.
+const MAX_COMPARED_ACTIONS: usize = 64;
 
 #[derive(Serialize, Deserialize)]
 struct SuccessWrites {
@@ -37,14 +42,16 @@ struct SuccessWrites {
 impl system::SystemValue for SuccessWrites {}
 
 impl SuccessWrites {
-    fn from_submission(submission: &Submission) -> Option<Self> {
+    fn from_submission(view: &mut dyn ItemView, submission: &Submission) -> Result<Option<Self>> {
         let writes = &submission.extension.writes_on_success;
-        writes.first()?;
-        let keys = rustc_hash::FxHashSet::from_iter(writes.iter().map(|write| &write.key));
+        if writes.is_empty() {
+            return Ok(None);
+        }
+        let keys = FxHashSet::from_iter(writes.iter().map(|write| &write.key));
         let own_keys = submission.writes.iter().map(|write| &write.key).enumerate();
-        Some(Self {
+        Ok(Some(Self {
             cursor: submission.cursor,
-            writes: writes.clone(),
+            writes: resolve_listed_writes(view, submission, writes)?,
             shared_keys: own_keys
                 .filter(|(_, key)| keys.contains(key))
                 .map(|(index, key)| (index, key.clone()))
@@ -52,7 +59,7 @@ impl SuccessWrites {
             relations: submission.extension.relations.clone(),
             allowed_prefixes: Delegation::from_reads(submission.reads.iter())
                 .map(|rights| rights.allowed_prefixes.to_vec()),
-        })
+        }))
     }
 
     fn load(view: &mut dyn ItemView, id: &ActionId) -> Result<Option<Self>> {
@@ -80,6 +87,7 @@ impl SuccessWrites {
             let mut related = RelatedWrites::load(transaction, id.device, &self.relations)?;
             related.own.extend(own_versions);
             related.extend_bases(transaction, &mut self.writes)?;
+            Predecessors::extend_bases(transaction, id, &mut self.writes)?;
             let delegation = self.allowed_prefixes.map(Delegation::new);
             if !transaction.is_device() {
                 flag_forbidden_writes(transaction, id.device, delegation.as_ref(), &mut self.writes)?;
@@ -129,7 +137,7 @@ pub(super) fn store_success_writes(
     id: &ActionId,
     submission: &Submission,
 ) -> Result<()> {
-    let Some(writes) = SuccessWrites::from_submission(submission) else { return Ok(()) };
+    let Some(writes) = SuccessWrites::from_submission(transaction, submission)? else { return Ok(()) };
     system::write_value(transaction, &id.build_key(SUCCESS_WRITES_PREFIX), &writes)
 }
 
@@ -157,7 +165,7 @@ pub fn apply_success_writes(
 ) -> Result<()> {
     let writes = match submission {
         _ if record.get_commit().is_none_or(|commit| commit.executor == Executor::Cloud) => None,
-        Some(submission) => SuccessWrites::from_submission(submission),
+        Some(submission) => SuccessWrites::from_submission(transaction, submission)?,
         None => SuccessWrites::load(transaction, id)?,
     };
     writes.map_or(Ok(()), |writes| writes.apply(transaction, id, record))
@@ -175,7 +183,33 @@ pub(super) fn settle_success_writes(context: &mut Context<'_>, id: &ActionId, re
     context.transaction.set_author(id.device);
     writes.apply(context.transaction, id, record)?;
     context.transaction.set_author(context.principal.device);
-    system::delete_value(context.transaction, &id.build_key(SUCCESS_WRITES_PREFIX))
+    system::delete_value(context.transaction, &id.build_key(SUCCESS_WRITES_PREFIX))?;
+    Predecessors::delete(context.transaction, id)
+}
+
+/// Returns the committed actions of the submitter of `id` whose stored `writes_on_success` share a key with those of
+/// `submission`, each with that key.
+pub fn find_pending_predecessors(
+    view: &mut dyn ItemView,
+    id: &ActionId,
+    submission: &Submission,
+) -> Result<Vec<(String, (String, ContentHash))>> {
+    let keys = FxHashSet::from_iter(submission.extension.writes_on_success.iter().map(|write| &write.key));
+    let mut predecessors = Vec::new();
+    if keys.is_empty() || !view.may_have_items(SUCCESS_WRITES_PREFIX)? {
+        return Ok(predecessors);
+    }
+    for item in view.fetch_items(SUCCESS_WRITES_PREFIX, None, MAX_COMPARED_ACTIONS)?.0 {
+        let pending_id = ActionId::parse_prefixed_key(SUCCESS_WRITES_PREFIX, &item.key);
+        if let Some(pending_id) = pending_id.filter(|pending_id| pending_id.device == id.device && pending_id != id)
+            && let Some(stored) = system::decode_item::<SuccessWrites>(&item, |first, _| first)?
+            && let Some(write) = stored.writes.into_iter().find(|write| keys.contains(&write.key))
+            && let Some(record) = get_record(view, &pending_id)?
+        {
+            predecessors.push((write.key, (pending_id.request_id, record.content_hash)));
+        }
+    }
+    Ok(predecessors)
 }
 
 /// Retires each reapplied write of `commit` that is live beside a write of its success, which has replaced only the lost

@@ -63,6 +63,11 @@ impl WriteHeader<'_> {
         self.operation == Operation::Retire && self.device == DeviceId::CLOUD
     }
 
+    /// Reports whether its `read_position` is only a lower bound, which proves no contest.
+    pub fn has_unknown_read(&self) -> bool {
+        self.read_position == crate::item::UNKNOWN_READ_POSITION
+    }
+
     /// Reports whether this write changes one of the `reads` of an action of `submitter`, and its author had not seen
     /// the commit, which is visible from `commit_position` on. The action's reader had not seen the write.
     pub fn contests(&self, submitter: DeviceId, reads: &[Read], commit_position: Position) -> bool {

@@ -129,12 +129,19 @@ impl<'a> WriteBases<'a> {
     }
 }
 
-/// Returns the writes of a submission whose reads are current at the gate. A listing names no versions, and its submitter
-/// may have lacked those that it returned.
-pub(super) fn resolve_listed_writes(view: &mut dyn ItemView, submission: &Submission) -> Result<Vec<PreparedWrite>> {
-    let mut writes = submission.writes.clone();
+/// Returns `writes`, which are of a submission whose reads were current at its commit. A listing names no versions, and its
+/// submitter may have lacked those that it returned.
+pub(super) fn resolve_listed_writes(
+    view: &mut dyn ItemView,
+    submission: &Submission,
+    writes: &[PreparedWrite],
+) -> Result<Vec<PreparedWrite>> {
+    let mut writes = writes.to_vec();
+    if writes.is_empty() {
+        return Ok(writes);
+    }
     let mut tokens = Vec::new();
-    for (knowledge, reads) in submission.reads.groups.iter().filter(|_| !writes.is_empty()) {
+    for (knowledge, reads) in &submission.reads.groups {
         let translated = translate_lost_cursor(view, knowledge)?;
         let build_point = || ReadPoint::new(view.get_household(), translated.as_ref().unwrap_or(knowledge).clone());
         tokens.extend(reads.iter().map(|read| ReadToken::new(read.clone(), build_point())));

@@ -1,7 +1,7 @@
 //! Lets the writes of a held action supersede those of its caller's earlier actions, which had no versions yet.
 //!
 //! The device lists those actions in an item, which it uploads before the action. For a submitter without a replica the gate
-//! does. The decision deletes the item.
+//! does. The decision deletes the item, or else the end of the action's `writes_on_success`.
 //! A long list may omit earlier actions, which the lists of its members then name. So a refusal retains a long list, until
 //! the device deletes it.
 
@@ -41,13 +41,26 @@ impl Predecessors {
         }
     }
 
+    /// Adds `further` to the stored predecessors of `id`.
+    pub(crate) fn append(
+        transaction: &mut dyn Transaction,
+        id: &ActionId,
+        mut further: Vec<(String, ContentHash)>,
+    ) -> Result<()> {
+        let stored = if further.is_empty() { None } else { Self::load(transaction, id)? }.unwrap_or_default().0;
+        further.retain(|predecessor| !stored.contains(predecessor));
+        if further.is_empty() { Ok(()) } else { Self([stored, further].concat()).store(transaction, id) }
+    }
+
     fn load(view: &mut dyn ItemView, id: &ActionId) -> Result<Option<Self>> {
         system::read_first_value(view, &id.build_key(PREDECESSORS_PREFIX))
     }
 
     /// Call it after the decision on `id` is written.
     pub(crate) fn delete(transaction: &mut dyn Transaction, id: &ActionId) -> Result<()> {
-        let is_unneeded = Self::load(transaction, id)?.is_some() && !Self::are_retained(transaction, id)?;
+        let is_unneeded = Self::load(transaction, id)?.is_some()
+            && !Self::are_retained(transaction, id)?
+            && transaction.get_versions(&id.build_key(SystemKey::SuccessWrites.get_prefix()))?.is_absent();
         if is_unneeded { Self::delete_retained(transaction, id) } else { Ok(()) }
     }
 

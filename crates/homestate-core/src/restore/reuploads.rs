@@ -34,8 +34,7 @@ impl SystemValue for Reuploads {}
 
 impl Reuploads {
     /// The `read_position` of a put that had its position in another log than the one whose purge its reupload brings.
-    /// It precedes every enrollment, so no device has read there.
-    pub const FOREIGN_READ_POSITION: Position = 1;
+    pub const FOREIGN_READ_POSITION: Position = crate::item::UNKNOWN_READ_POSITION;
 
     /// Omits the ranges of lost logs, which a later reupload brings back.
     pub fn load(view: &mut dyn ItemView) -> Result<Self> {

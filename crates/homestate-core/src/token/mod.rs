@@ -158,7 +158,7 @@ impl ReadToken {
         if let Selector::Key { versions, .. } = &self.read.selector {
             // A leaf drops the actors of old superseded versions.
             return Ok(read_set::has_versions(view, versions.iter().copied())?
-                || (view.get_leaf_device().is_some() && view.contains_cursor(self.point.knowledge.cursor)?));
+                || (view.get_leaf_device().is_some() && self.point.is_covered_by(view)?));
         }
         for point in [&self.point].into_iter().chain(self.last_page_point.as_deref()) {
             let knowledge = translate_point(view, point)?;

@@ -13,7 +13,7 @@ from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
 from ._device import Device, Path, Plan, Scope, Transaction
 from ._effects import Effect, LoopEffectHandler
 from ._ffi import homestate_ffi as ffi
-from ._types import Item, ItemList
+from ._types import Item, ItemList, SearchHits
 
 _Parameters = ParamSpec("_Parameters")
 _Result = TypeVar("_Result")
@@ -36,7 +36,7 @@ def _call_with_deferred_reads(call: Callable[[], _Result]) -> _DeferredResult[_R
 
 
 def _start_call(executor: ThreadPoolExecutor, call: Callable[[], _Result]) -> asyncio.Future[_DeferredResult[_Result]]:
-    """Await the future with `asyncio.wait`, which does not pass a cancellation on to it, and then call `_take_result`."""
+    """Await it with `asyncio.wait`, which does not pass a cancellation on to it, and then call `_take_result`."""
     deferring_call = functools.partial(_call_with_deferred_reads, call)
     future = asyncio.get_running_loop().run_in_executor(executor, contextvars.copy_context().run, deferring_call)
     # Keeps asyncio from logging the exception of a call whose caller was cancelled.
@@ -140,9 +140,23 @@ class AsyncScope(_Adapter[Scope]):
 
 
 class AsyncPlan(_Adapter[Plan]):
-    get = _adapt_method(Plan.get)
-    list = _adapt_method(Plan.list)
-    search = _adapt_method(Plan.search)
+    """A read is declared only once its result is returned, so a cancelled one is not."""
+
+    async def get(self, key: str, *, scope: str | None = None) -> Item:
+        item = await self._run(lambda: self._blocking._open_scope(scope).get(key))
+        self._blocking._reads.append(item)
+        return item
+
+    async def list(self, prefix: str, *, scope: str | None = None) -> ItemList:
+        items = await self._run(lambda: self._blocking._open_scope(scope).list(prefix))
+        self._blocking._reads.append(items)
+        return items
+
+    async def search(self, query: str, *, prefix: str = "", limit: int = 20, scope: str | None = None) -> SearchHits:
+        hits = await self._run(lambda: self._blocking._device.search(query, prefix=prefix, limit=limit, scope=scope))
+        self._blocking._reads.extend(hits)
+        return hits
+
     submit_action = _adapt_method(Plan.submit_action)
 
 

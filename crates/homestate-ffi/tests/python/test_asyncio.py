@@ -1,6 +1,7 @@
 import asyncio
+import functools
 import threading
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
@@ -121,3 +122,44 @@ def test_an_effect_that_its_loop_cancels_is_unknown(create_invite: Callable[...,
     asyncio.run(device.close())
     with Device("laptop") as reopened:
         assert reopened.get_action_status("cancelled").outcome == Outcome.UNKNOWN
+
+
+def test_a_cancelled_read_is_no_read(create_invite: Callable[..., str], phone: Device) -> None:
+    async def cancel_call(call: Coroutine[Any, Any, Any], device: AsyncDevice) -> None:
+        task = asyncio.create_task(call)
+        await asyncio.sleep(0)
+        task.cancel()
+        # The device's only thread first finishes the cancelled call.
+        await device.get_status()
+        assert task.cancelled()
+
+    async def take_item(items: AsyncIterator[homestate.Item]) -> homestate.Item:
+        return await anext(items)
+
+    async def run_test() -> None:
+        async with await AsyncDevice.join("laptop", "laptop", create_invite()) as device:
+            device._executor = ThreadPoolExecutor(1)
+            await device.set_policy({"kinds": {"book": {"required_reads": ["rule/"]}}})
+            for key in ("get", "list", "iterate", "watch", "call"):
+                changes = device.watch(await device.list(key))
+                phone.put(key, "unseen")
+                phone.sync()
+                await device.sync()
+                read = {
+                    "get": functools.partial(device.get, key),
+                    "list": functools.partial(device.list, key),
+                    "iterate": functools.partial(take_item, device.iterate_items(key)),
+                    "watch": functools.partial(take_item, changes),
+                    "call": functools.partial(device.call, "get", {"key": key}),
+                }[key]
+                await cancel_call(read(), device)
+                await device.put(key, "edited")
+                assert (await device.get(key)).conflict, key
+                await device.put(key, "resolved")
+                assert (await device.get(key)).text == "resolved"
+
+            plan = device.begin_plan()
+            await cancel_call(plan.list("rule/"), device)
+            assert (await plan.submit_action(Action("trip", "book"))).reason == "missing_read"
+
+    asyncio.run(run_test())

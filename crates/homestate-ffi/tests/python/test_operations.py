@@ -39,6 +39,16 @@ def test_errors_have_their_types(laptop: homestate.Device, phone: homestate.Devi
     assert laptop.get("seat").text == "window"
 
 
+def test_a_read_through_call_protects_the_next_put(laptop: homestate.Device, phone: homestate.Device) -> None:
+    for operation, parameters in (("get", {"key": "get"}), ("list", {"prefix": "list"})):
+        laptop.call(operation, parameters)
+        phone.put(operation, "unseen")
+        phone.sync()
+        laptop.sync()
+        laptop.put(operation, "edited")
+        assert laptop.get(operation).conflict
+
+
 def test_a_handler_can_call_an_operation(laptop: homestate.Device) -> None:
     laptop.set_effect_handler(lambda _: laptop.call("list", {"prefix": "rule/"})["items"])
     status = laptop.submit_action(homestate.Action("nested", "call", executor=homestate.Executor.DEVICE))

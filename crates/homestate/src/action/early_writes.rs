@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use homestate_core::{
     Version,
-    contract::{MAX_OVERWRITES, Overwrites, is_same_content},
+    contract::{self, ActionId, ActionRecord, MAX_OVERWRITES, Overwrites, Submission, is_same_content},
+    token::has_seen,
     view::ItemView,
 };
 use rustc_hash::FxHashMap;
@@ -69,4 +70,25 @@ pub(crate) fn declare_overwrites<'a>(
         }
     }
     Ok(overwrites.store(transaction)?)
+}
+
+/// As [`contract::apply_success_writes`]. The writes belong to the action's submitter, and not to the caller that has reported
+/// its outcome. The authority applies them instead if this store lacks what a read of the action has returned.
+pub(super) fn apply_success_writes(
+    transaction: &mut StoreTransaction<'_>,
+    id: &ActionId,
+    record: &ActionRecord,
+    mut submission: Option<&Submission>,
+) -> Result<()> {
+    if let Some(Submission { reads, cursor, extension, .. }) = submission
+        && !extension.writes_on_success.is_empty()
+    {
+        for (knowledge, _) in reads.groups.iter().filter(|(knowledge, _)| knowledge.cursor.position > cursor.position) {
+            if !has_seen(transaction, knowledge)? {
+                submission = None;
+            }
+        }
+    }
+    Ok(transaction
+        .write_without_caller(|transaction| contract::apply_success_writes(transaction, id, record, submission))?)
 }

@@ -151,8 +151,8 @@ pub(super) struct Entry {
 }
 
 /// Sets one bit for each key. Two lists of writes share no key if their masks share no bit.
-pub(super) fn build_key_mask(writes: &[PreparedWrite]) -> u128 {
-    writes.iter().fold(0, |mask, write| mask | 1 << (xxh3_64(write.key.as_bytes()) % u64::from(u128::BITS)))
+pub(super) fn build_key_mask<'a>(writes: impl Iterator<Item = &'a PreparedWrite>) -> u128 {
+    writes.fold(0, |mask, write| mask | 1 << (xxh3_64(write.key.as_bytes()) % u64::from(u128::BITS)))
 }
 
 pub(super) fn build_document_name(prefix: &str, id: u64) -> String {
@@ -226,7 +226,7 @@ impl Entry {
         Ok(Self {
             id,
             request_id_hash: xxh3_64(submission.request_id.as_bytes()),
-            key_mask: build_key_mask(&submission.writes),
+            key_mask: build_key_mask(submission.iter_writes()),
             submission: submission.into(),
             has_default_executor: false,
             submitter: None,
@@ -260,7 +260,7 @@ impl Entry {
 
     /// `transaction` is that of the submission.
     pub fn record_submitter(&mut self, transaction: &StoreTransaction<'_>) -> Result<()> {
-        self.submitter = Submitter::from_transaction(transaction).filter(|_| !self.submission.writes.is_empty());
+        self.submitter = Submitter::from_transaction(transaction).filter(|_| self.key_mask != 0);
         if self.submitter.is_some() { self.save_content(transaction) } else { Ok(()) }
     }
 

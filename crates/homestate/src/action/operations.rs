@@ -14,6 +14,7 @@ use tokio::sync::{broadcast, watch};
 use super::{
     EffectHandler, HandlerLock,
     coordinator::Step,
+    early_writes::apply_success_writes,
     entry::Entry,
     lost_cancellations::{read_lost_status, save_cancellation},
     progress::{advance_actions, cancel_entry, record_late_cancellation},
@@ -117,7 +118,7 @@ impl Store {
             caller.into_iter().for_each(|caller| step.transaction.set_caller(caller));
             let options = step.transaction.get_basis_options();
             let mut prepared = report.prepare(step.transaction, step.principal.device, &options)?;
-            let (predecessors, _) = find_predecessors(step, entries, prepared.get_writes_mut())?;
+            let (predecessors, _) = find_predecessors(step, entries, prepared.get_writes_mut().iter())?;
             Ok((prepared, predecessors))
         })
     }
@@ -169,9 +170,7 @@ impl Store {
                     let record = prepared.apply(step.transaction, step.principal, &id, record)?;
                     if id.device == step.principal.device {
                         let submission = find_entry(entries, &id.request_id).map(|index| &*entries[index].submission);
-                        step.transaction.write_without_caller(|transaction| {
-                            contract::apply_success_writes(transaction, &id, &record, submission)
-                        })?;
+                        apply_success_writes(step.transaction, &id, &record, submission)?;
                     }
                     record.get_status(&id)
                 }

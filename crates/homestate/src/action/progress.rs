@@ -436,9 +436,7 @@ fn finish_effect(step: &mut Step<'_, '_>, entry: &mut Entry, result: EffectResul
         Outcome::NotRun => contract::record_not_run(step.transaction, &id, record, cause)?,
         _ => contract::record_outcome(step.transaction, &id, record, result)?,
     };
-    step.transaction.write_without_caller(|transaction| {
-        contract::apply_success_writes(transaction, &id, &record, Some(&entry.submission))
-    })?;
+    super::early_writes::apply_success_writes(step.transaction, &id, &record, Some(&entry.submission))?;
     entry.apply(step.transaction, Event::Finish)?;
     step.publish_status(entry).map(drop)
 }

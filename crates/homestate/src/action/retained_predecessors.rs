@@ -11,7 +11,7 @@ const RETAINED_PREFIX: &str = "retained-predecessors/";
 /// Deletes `entry`, and records whether its action has left its predecessors behind.
 pub(super) fn delete_entry(step: &mut Step<'_, '_>, entry: &Entry) -> Result<()> {
     let id = entry.get_action_id(step.principal.device);
-    if !entry.submission.writes.is_empty() && Predecessors::are_retained(step.transaction, &id)? {
+    if entry.key_mask != 0 && Predecessors::are_retained(step.transaction, &id)? {
         step.transaction.write_document(&format!("{RETAINED_PREFIX}{}", id.request_id), &id.request_id)?;
     }
     keep_payload(step, &entry.submission)?;
@@ -20,7 +20,7 @@ pub(super) fn delete_entry(step: &mut Step<'_, '_>, entry: &Entry) -> Result<()>
 
 /// Call it after [`delete_entry`], with the remaining `entries`.
 pub(super) fn release_predecessors(step: &mut Step<'_, '_>, entries: &[Entry]) -> Result<()> {
-    if entries.iter().any(|entry| entry.is_held() && !entry.submission.writes.is_empty()) {
+    if entries.iter().any(|entry| entry.is_held() && entry.key_mask != 0) {
         return Ok(());
     }
     for (name, request_id) in step.transaction.list_documents::<String>(RETAINED_PREFIX)? {

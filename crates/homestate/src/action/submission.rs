@@ -128,10 +128,10 @@ impl Store {
         self.actions.lock().run_query(self, |step, entries| {
             caller.into_iter().for_each(|caller| step.transaction.set_caller(caller));
             let options = step.transaction.get_basis_options();
-            let (Submission { writes, cursor, extension, .. }, unread) =
-                action.prepare_with(step.transaction, step.principal.device, &options)?;
+            let (submission, unread) = action.prepare_with(step.transaction, step.principal.device, &options)?;
             step.transaction.record_action_bases(action)?;
-            let (predecessors, _) = find_predecessors(step, entries, &writes)?;
+            let (predecessors, _) = find_action_predecessors(step, entries, &submission)?;
+            let Submission { writes, cursor, extension, .. } = submission;
             Ok(PreparedWrites { writes, writes_on_success: extension.writes_on_success, cursor, predecessors, unread })
         })
     }
@@ -213,6 +213,7 @@ impl Store {
         }
         if let Some(PreparedWrites { mut writes, mut writes_on_success, cursor, predecessors, .. }) = prepared {
             predecessors.supersede_versions(step.transaction, step.principal.device, &mut writes)?;
+            predecessors.supersede_versions(step.transaction, step.principal.device, &mut writes_on_success)?;
             contract::limit_read_positions(step.transaction, cursor, writes.iter_mut().chain(&mut writes_on_success))?;
             (submission.writes, submission.extension.writes_on_success) = (writes, writes_on_success);
         }
@@ -233,7 +234,7 @@ impl Store {
                 let expiry_ms = expiry_ms.saturating_add(delay_ms);
                 // Another instance of a restored store may have sent it.
                 let phase = if step.holder.is_restored { Phase::Sent(cause) } else { Phase::Unsent(cause) };
-                let (predecessors, follows_backlog) = find_predecessors(step, entries, &submission.writes)?;
+                let (predecessors, follows_backlog) = find_action_predecessors(step, entries, &submission)?;
                 let id = ActionId::new(&action.request_id, step.principal.device);
                 if !submission.writes.is_empty() {
                     step.watches.acknowledger.mark_submission(step.transaction, &id)?;
@@ -276,6 +277,10 @@ impl Store {
             LocalDecision::Commit(class) => {
                 check_record_quota(step.transaction)?;
                 check_quota(step.transaction, &Vec::from_iter(submission.iter_writes().cloned()))?;
+                if !submission.extension.writes_on_success.is_empty() {
+                    let (predecessors, _) = find_action_predecessors(step, entries, &submission)?;
+                    predecessors.store(step.transaction, &ActionId::new(&action.request_id, step.principal.device))?;
+                }
                 let context = step.get_local_context(&submission);
                 let record =
                     contract::commit_locally(step.transaction, &context, &submission, class, step.now.wall_ms)?;
@@ -483,23 +488,39 @@ fn has_free_slot(step: &mut Step<'_, '_>, entries: &[Entry], submission: &Submis
     Ok(take_slot(&submission.request_id, &submission.kind))
 }
 
-/// Returns the caller's earlier actions that write a key of `writes`, and whose writes the replica does not show.
-/// Also returns whether one of them is in the backlog.
-pub(super) fn find_predecessors(
+/// As [`find_predecessors`], with the caller's committed actions whose `writes_on_success` may precede those of `submission`.
+fn find_action_predecessors(
     step: &mut Step<'_, '_>,
     entries: &[Entry],
-    writes: &[PreparedWrite],
+    submission: &Submission,
 ) -> Result<(Predecessors, bool)> {
-    let mut free_counts = BTreeMap::from_iter(writes.iter().map(|write| (&write.key, MAX_PREDECESSORS)));
+    let (mut predecessors, is_in_backlog) = find_predecessors(step, entries, submission.iter_writes())?;
+    let id = ActionId::new(&submission.request_id, step.principal.device);
+    for (key, action) in contract::find_pending_predecessors(step.transaction, &id, submission)? {
+        if !predecessors.0.contains(&action) && is_own_action(step.transaction, &key, &action.0)? {
+            predecessors.0.push(action);
+        }
+    }
+    Ok((predecessors, is_in_backlog))
+}
+
+/// Returns the caller's earlier actions that write a key of `writes`, and whose writes the replica does not show.
+/// Also returns whether one of them is in the backlog.
+pub(super) fn find_predecessors<'a>(
+    step: &mut Step<'_, '_>,
+    entries: &[Entry],
+    writes: impl Iterator<Item = &'a PreparedWrite> + Clone,
+) -> Result<(Predecessors, bool)> {
+    let mut free_counts = BTreeMap::from_iter(writes.clone().map(|write| (&write.key, MAX_PREDECESSORS)));
     let (mut predecessors, mut is_in_backlog) = (Predecessors::default(), false);
     let key_mask = build_key_mask(writes);
     for entry in entries.iter().rev().filter(|entry| entry.key_mask & key_mask != 0) {
         if entry.is_applied(step.transaction)? {
             continue;
         }
-        let (Submission { request_id, content_hash, writes, .. }, mut is_predecessor) = (&*entry.submission, false);
+        let (Submission { request_id, content_hash, .. }, mut is_predecessor) = (&*entry.submission, false);
         let is_inherited = entry.is_from_caller(step.transaction);
-        for write in writes {
+        for write in entry.submission.iter_writes() {
             if let Some(free_count @ 1..) = free_counts.get_mut(&write.key)
                 && (is_inherited || is_own_action(step.transaction, &write.key, request_id)?)
             {

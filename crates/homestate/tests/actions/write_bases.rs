@@ -1,5 +1,8 @@
 //! What the writes of an action supersede.
 
+mod own_writes;
+mod read_positions;
+
 use std::{collections::BTreeSet, sync::Arc};
 
 use homestate::{

@@ -97,8 +97,10 @@ impl ServiceWatches {
                     if !write.contests(watch.id.device, &watch.reads, watch.position + 1) {
                         return true;
                     }
-                    let build_entry = || (watch.id.clone(), watch.cause, Default::default());
-                    let (_, _, writes) = contested.entry(*write_position).or_insert_with(build_entry);
+                    let found = if write.has_unknown_read() { ContestedCause::Unverifiable } else { watch.cause };
+                    let build_entry = || (watch.id.clone(), found, Default::default());
+                    let (_, cause, writes) = contested.entry(*write_position).or_insert_with(build_entry);
+                    *cause = found.max(*cause);
                     writes.add_write(write.key, write);
                     !writes.is_full()
                 });

@@ -165,7 +165,8 @@ impl<'a> Comparison<'a> {
             return change.may_hide_contest(submitter, watch).then_some(ContestedCause::Unverifiable);
         }
         let is_proven = match watch.kind {
-            _ if is_moved || is_incomparable || change.author_store == Some(AuthorStore::Unknown) => false,
+            _ if is_moved || is_incomparable || change.header.has_unknown_read() => false,
+            _ if change.author_store == Some(AuthorStore::Unknown) => false,
             _ if !has_exact_position && change.header.read_position > watch.position => false,
             WatchKind::Gated | WatchKind::Local => true,
             // An author that had seen the commit would have uploaded it first.

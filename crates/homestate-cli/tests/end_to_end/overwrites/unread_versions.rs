@@ -1,0 +1,116 @@
+//! Requests that look like a read of a key, or like a first submission, and are neither.
+
+use serde_json::{Value, json};
+
+use crate::{http::HttpClient, mcp::Agent, service_api::build_client, support::*};
+
+fn build_action(request_id: &str, key: &str) -> Value {
+    json!({ "request_id": request_id, "kind": "plan", "writes": [{ "key": key, "value": request_id }] })
+}
+
+fn put_and_sync(device: &Device, key: &str, value: &str) {
+    device.call(&["put", key, value]);
+    device.call(&["sync"]);
+}
+
+#[test]
+fn a_command_keeps_a_version_that_has_arrived_since_a_command_showed_the_key() {
+    let fixture = Fixture::start();
+    let [phone, laptop] = fixture.join_owners(["phone", "laptop"]);
+    let reads: [&[&str]; 4] = [&["get", "0/seat"], &["list", "1/"], &["search", "seat", "--prefix", "2/"], &["export"]];
+    for (index, read) in reads.into_iter().enumerate() {
+        let key = &format!("{index}/seat");
+        put_and_sync(&phone, key, "old");
+        sync_devices(&[&laptop]);
+        // The daemon serves either the read or the write.
+        let daemon = (index % 2 == 0).then(|| laptop.start_daemon(&[]));
+        assert_eq!(laptop.run(read).exit_code, Some(0));
+        drop(daemon);
+        put_and_sync(&phone, key, "unseen");
+        sync_devices(&[&laptop]);
+        let _daemon = (index % 2 == 1).then(|| laptop.start_daemon(&[]));
+        ["draft", "edited"].iter().for_each(|value| _ = laptop.call(&["put", key, value]));
+        assert_eq!(laptop.get_values(key), ["edited", "unseen"], "{read:?}");
+    }
+}
+
+#[test]
+fn a_damaged_file_of_reads_lets_no_command_overwrite() {
+    let fixture = Fixture::start();
+    let [phone, laptop] = fixture.join_owners(["phone", "laptop"]);
+    laptop.call(&["get", "seat"]);
+    std::fs::write(laptop.directory.join("command-reads.sqlite"), [7; 8192]).unwrap();
+    put_and_sync(&phone, "seat", "unseen");
+    sync_devices(&[&laptop]);
+    laptop.call(&["put", "seat", "edited"]);
+    assert_eq!(laptop.get_values("seat"), ["edited", "unseen"]);
+    // The next read replaces the file.
+    laptop.call(&["get", "meal"]);
+    put_and_sync(&phone, "meal", "shown");
+    sync_devices(&[&laptop]);
+    laptop.call(&["get", "meal"]);
+    laptop.call(&["put", "meal", "edited"]);
+    assert_eq!(laptop.get_values("meal"), ["edited"]);
+}
+
+#[test]
+fn the_token_of_conflicts_and_the_last_page_of_a_list_are_no_read_of_other_keys() {
+    let fixture = Fixture::start();
+    let [hub] = fixture.join_owners(["hub"]);
+    ["a", "b"].iter().for_each(|key| _ = hub.call(&["put", key, "unseen"]));
+    let daemon = hub.start_daemon(&[]);
+    let client = HttpClient::for_daemon(&daemon);
+    let mut action = build_action("plan", "a");
+    action["reads"] = json!([client.post("conflicts", json!({}))["token"]]);
+    assert_eq!(client.fetch("POST", "action/submit", json!({ "action": action })).0, 409);
+
+    let planner = client.with_header("homestate-caller", "planner");
+    planner.post("list", json!({ "page": client.post("list", json!({ "limit": 1 }))["next_page"] }));
+    ["a", "b"].iter().for_each(|key| _ = planner.post("put", json!({ "key": key, "value": "planned" })));
+    assert_eq!([hub.get_values("a"), hub.get_values("b")], [&["planned", "unseen"][..], &["planned"]]);
+}
+
+#[test]
+fn a_session_read_selects_what_the_service_supersedes() {
+    let fixture = Fixture::start();
+    let ([phone], service) = (fixture.join_owners(["phone"]), build_client(&fixture, 0, &fixture.household));
+    put_and_sync(&phone, "seat", "read");
+    let token = service.post("get", json!({ "key": "seat" }))["token"].take();
+    put_and_sync(&phone, "seat", "unseen");
+    service.post("action/submit", json!({ "action": build_action("planned", "seat"), "session_reads": [token] }));
+    sync_devices(&[&phone]);
+    assert_eq!(phone.get_values("seat"), ["planned", "unseen"]);
+}
+
+#[test]
+fn a_retry_of_the_service_keeps_the_basis_of_its_first_submission() {
+    let fixture = Fixture::start();
+    let [phone, laptop] = fixture.join_owners(["phone", "laptop"]);
+    let service = build_client(&fixture, 0, &fixture.household);
+    put_and_sync(&phone, "seat", "old");
+    let mut action = build_action("planned", "seat");
+    action["fresh_from"] = json!([laptop.id]);
+    let submit = || service.post("action/submit", json!({ "action": action, "overwrite": true, "timeout_s": 0 }));
+    assert_eq!(submit()["state"], "held");
+    put_and_sync(&phone, "seat", "unseen");
+    // The retry's content replaces the stored one, because an approver needs its payload.
+    let policy = json!({ "kinds": { "plan": { "approval": {} } } });
+    phone.run_with_input(&["policy", "set", "-"], policy.to_string()).expect_json(0);
+    assert_eq!(submit()["state"], "held");
+    sync_devices(&[&laptop]);
+    phone.call(&["action", "approve", "planned"]);
+    wait_until("the action commits", || submit()["state"] == "committed");
+    sync_devices(&[&phone]);
+    assert_eq!(phone.get_values("seat"), ["planned", "unseen"]);
+}
+
+#[test]
+fn a_held_action_of_a_model_is_no_read_of_its_key() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    let agent = Agent::connect_with(&laptop, &["--offline"]);
+    assert_eq!(agent.call_tool("submit_action", build_action("first", "seat"))["state"], "held");
+    laptop.call(&["put", "seat", "unseen"]);
+    let error = agent.call_tool("submit_action", build_action("second", "seat"));
+    assert_eq!((&error["code"], &error["item"]["versions"][0]["value"]), (&json!("conflict"), &json!("unseen")));
+}

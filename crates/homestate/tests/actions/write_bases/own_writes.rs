@@ -1,0 +1,89 @@
+//! A single writer does not conflict with itself, and the cloud service supersedes only its own versions.
+
+use homestate_core::contract::Request;
+
+use super::*;
+
+fn build_success_action(value: &'static str) -> Action {
+    Action { writes_on_success: build_write_action(value).writes, ..Action::new(value, "gated") }
+}
+
+fn build_planner() -> Option<Arc<Caller>> {
+    Some(Caller::with_name(b"planner", 16).into())
+}
+
+#[test]
+fn put_supersedes_the_success_write_of_its_callers_action_and_of_no_other() {
+    for (submitter, expected) in [(&b"planner"[..], &["checked in"][..]), (b"editor", &["booked", "checked in"])] {
+        let mut world = World::create();
+        let submitter = Some(Caller::with_name(submitter, 16).into());
+        world.get_store(LAPTOP).submit_action_as(submitter, build_success_action("booked")).unwrap();
+        world.sync(LAPTOP);
+        world.get_store(LAPTOP).report_outcome_as(build_planner(), "booked", Outcome::Succeeded.into()).unwrap();
+        world
+            .get_store(LAPTOP)
+            .import_as(build_planner(), &br#"{"key": "timer/oven", "value": "checked in"}"#[..])
+            .unwrap();
+        assert_eq!(get_sorted_values(&mut world), expected);
+    }
+}
+
+#[test]
+fn success_write_supersedes_the_writes_of_its_callers_earlier_actions() {
+    for (first, is_first_decided) in [
+        (build_write_action("reserved"), false),
+        (build_success_action("reserved"), false),
+        (build_success_action("reserved"), true),
+    ] {
+        for (reporter, kind) in [(LAPTOP, "gated"), (PHONE, "gated"), (LAPTOP, "timer")] {
+            let mut world = World::create();
+            world.get_store(LAPTOP).submit_action_as(build_planner(), first.clone()).unwrap();
+            is_first_decided.then(|| world.sync(LAPTOP));
+            let second = Action { kind: kind.into(), ..build_success_action("booked") };
+            world.get_store(LAPTOP).submit_action_as(build_planner(), second).unwrap();
+            world.put_from_cloud(KEY, "unseen");
+            for request_id in ["reserved", "booked"] {
+                (0..2).for_each(|_| world.sync_all());
+                world.get_store(reporter).report_outcome(request_id, Outcome::Succeeded.into()).unwrap();
+            }
+            assert_eq!(get_sorted_values(&mut world), ["booked", "unseen"], "{first:?}, {kind}, {reporter}");
+            assert_eq!(world.log.list_items("\0predecessors/", None, 1).unwrap(), []);
+        }
+    }
+}
+
+#[test]
+fn two_reports_of_success_leave_one_version() {
+    for later_value in [None, Some("checked in")] {
+        let mut world = World::create();
+        world.submit_and_sync(LAPTOP, build_success_action("booked"));
+        world.sync_all();
+        for reporter in [LAPTOP, PHONE] {
+            world.get_store(reporter).report_outcome("booked", Outcome::Succeeded.into()).unwrap();
+        }
+        later_value.into_iter().for_each(|value| _ = world.get_store(LAPTOP).put(KEY, value).unwrap());
+        world.sync(PHONE);
+        assert_eq!(get_sorted_values(&mut world), [later_value.unwrap_or("booked")]);
+    }
+}
+
+#[test]
+fn service_supersedes_the_writes_of_its_earlier_actions_and_no_write_of_a_device() {
+    let mut world = World::create();
+    world.get_store(LAPTOP).put(KEY, "laptop").unwrap();
+    world.sync(LAPTOP);
+    for value in ["reserved", "booked"] {
+        let action = Action { fresh_from: vec![get_device_id(PHONE)], ..build_write_action(value) };
+        world.send_request(Request::SubmitAction(action)).unwrap();
+    }
+    assert_eq!(get_sorted_values(&mut world), ["booked", "laptop"]);
+    for value in ["paid", "checked in"] {
+        world.send_request(Request::SubmitAction(build_success_action(value))).unwrap();
+    }
+    for request_id in ["paid", "checked in"] {
+        world.sync(LAPTOP);
+        world.get_store(LAPTOP).report_outcome(request_id, Outcome::Succeeded.into()).unwrap();
+    }
+    assert_eq!(get_sorted_values(&mut world), ["checked in", "laptop"]);
+    assert_eq!(world.log.list_items("\0predecessors/", None, 1).unwrap(), []);
+}

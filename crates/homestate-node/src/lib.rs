@@ -5,6 +5,8 @@
 mod device;
 mod error;
 
+use std::fs::{File, TryLockError};
+
 use homestate::{Clock, SystemClock};
 use homestate_api::{Availability, http};
 use napi_derive::{module_init, napi};
@@ -22,6 +24,12 @@ fn start_runtime() {
 #[napi]
 pub fn get_uptime_ms() -> f64 {
     SystemClock.get_boot_time().uptime_ms as f64
+}
+
+/// Reports whether a process has an exclusive lock on the file `path`. Node.js has no such call.
+#[napi]
+pub fn is_file_locked(path: String) -> bool {
+    File::open(path).is_ok_and(|file| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)))
 }
 
 /// The package's build generates its types from these documents.

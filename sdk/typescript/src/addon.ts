@@ -18,6 +18,7 @@ export interface AddonDevice {
 
 interface Addon {
   getUptimeMs(): number;
+  isFileLocked(path: string): boolean;
   Device: {
     join(
       directory: string,
@@ -33,7 +34,7 @@ interface Addon {
 
 let addon: Addon | undefined;
 
-/** Only an embedded device needs it. */
+/** An embedded device and `DaemonClient.connect` need it. */
 export function loadAddon(): Addon {
   const platform = `${process.platform}-${process.arch}`;
   try {

@@ -15,6 +15,7 @@ import type {
   ResultOf,
 } from "./types.js";
 import { encodeValue, type Value } from "./values.js";
+import { WriteQueue } from "./write-order.js";
 
 export interface ScopeOption {
   /** By default the default scope. */
@@ -36,16 +37,22 @@ function convertWriteOptions({ replaces, ...options }: WriteOptions): OptionsOf<
 }
 
 export abstract class Client<Operations> {
+  readonly #writeQueue = new WriteQueue();
+
   protected abstract execute(name: string, parameters: object): Promise<unknown>;
 
   /** Yields the pages of `changes` without end, beginning with that of `parameters`. */
   protected abstract readChangePages(parameters: OptionsOf<"changes">, signal?: AbortSignal): AsyncIterable<ChangePage>;
 
+  #executeInOrder(name: string, parameters: object): Promise<unknown> {
+    return this.#writeQueue.run(name, parameters, () => this.execute(name, parameters));
+  }
+
   protected executeTyped<Name extends keyof DeviceOperations>(
     name: Name,
     parameters: OptionsOf<Name>,
   ): Promise<ResultOf<DeviceOperations, Name>> {
-    return this.execute(name, parameters) as Promise<ResultOf<DeviceOperations, Name>>;
+    return this.#executeInOrder(name, parameters) as Promise<ResultOf<DeviceOperations, Name>>;
   }
 
   /** Executes any operation of the HTTP API, such as `budget/show`. */
@@ -53,7 +60,7 @@ export abstract class Client<Operations> {
     name: Name,
     ...[parameters]: ArgumentsOf<Operations, Name>
   ): Promise<ResultOf<Operations, Name>> {
-    return (await this.execute(name, parameters ?? {})) as ResultOf<Operations, Name>;
+    return (await this.#executeInOrder(name, parameters ?? {})) as ResultOf<Operations, Name>;
   }
 
   /** An absent key has no versions, and still has a token. */

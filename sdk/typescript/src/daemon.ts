@@ -1,13 +1,15 @@
+import { existsSync } from "node:fs";
 import { readFile } from "node:fs/promises";
 import { uptime } from "node:os";
 import { resolve } from "node:path";
 
+import { loadAddon } from "./addon.js";
 import { DeviceClient } from "./device-client.js";
-import type { EffectSource, PendingEffect } from "./effects.js";
-import { HomestateError } from "./errors.js";
-import { type HttpOptions, HttpTransport } from "./http.js";
+import type { EffectStream, PendingEffect } from "./effects.js";
+import { HomestateError, isUnavailable } from "./errors.js";
+import { type HttpOptions, HttpTransport, isTimeout } from "./http.js";
 import { decodeJson } from "./json.js";
-import type { ChangePage, OptionsOf } from "./types.js";
+import type { Action, ActionGroup, ChangePage, OptionsOf } from "./types.js";
 
 export interface DaemonOptions extends HttpOptions {
   /** Such as `http://127.0.0.1:7700`. */
@@ -16,9 +18,32 @@ export interface DaemonOptions extends HttpOptions {
   handlerUrl?: string;
 }
 
-async function readEndpoint(path: string): Promise<{ url: string; handlerUrl: string; token: string }> {
-  const { http_address, handler_address, token } = JSON.parse(await readFile(path, "utf8"));
-  return { url: `http://${http_address}`, handlerUrl: `http://${handler_address}`, token };
+interface Endpoint {
+  url: string;
+  handlerUrl: string;
+  token: string;
+  pid: number;
+}
+
+/** A daemon locks its file while it serves. After a crash the file remains, and another process may own its ports. */
+async function readEndpoint(directory: string): Promise<Endpoint> {
+  const [path, { isFileLocked }] = [resolve(directory, "daemon.json"), loadAddon()];
+  try {
+    // A file that is locked now is only ever replaced by that of a later daemon.
+    if (!isFileLocked(path)) throw new Error("no process has locked daemon.json");
+    const { http_address, handler_address, token, pid } = JSON.parse(await readFile(path, "utf8"));
+    return { url: `http://${http_address}`, handlerUrl: `http://${handler_address}`, token, pid };
+  } catch (cause) {
+    throw new HomestateError("unavailable", `no daemon serves ${directory}: ${cause}`, { cause });
+  }
+}
+
+function isProcessRunning(pid: number): boolean {
+  try {
+    return process.kill(pid, 0);
+  } catch (error) {
+    return (error as NodeJS.ErrnoException).code === "EPERM";
+  }
 }
 
 /** A device that `homestate serve` runs. Several processes may share it, and each client is a writer of its own. */
@@ -35,31 +60,48 @@ export class DaemonClient extends DeviceClient {
 
   /** Reads the address and the token of the daemon that serves `directory`, and follows its restarts. */
   static async connect(directory: string, options: Omit<HttpOptions, "token"> = {}): Promise<DaemonClient> {
-    const path = resolve(directory, "daemon.json");
-    let endpoint = await readEndpoint(path).catch((cause: unknown) => {
-      throw new HomestateError("unavailable", `no daemon serves ${directory}: ${cause}`, { cause });
-    });
-    // A daemon that is stopping still accepts the outcomes of its effects, whether or not the file exists.
-    const refreshEndpoint = async () => (endpoint = await readEndpoint(path).catch(() => endpoint));
+    directory = resolve(directory);
+    let endpoint = await readEndpoint(directory);
+    const refreshEndpoint = async (name: "url" | "handlerUrl") =>
+      (endpoint = await readEndpoint(directory).catch((error: unknown) => {
+        // A daemon that is stopping has removed its file, and still accepts the outcomes of its effects.
+        const isStopping = !existsSync(resolve(directory, "daemon.json")) && isProcessRunning(endpoint.pid);
+        if (name === "handlerUrl" && isStopping) return endpoint;
+        throw error;
+      }));
     const httpOptions = { ...options, token: () => endpoint.token };
     const client = new DaemonClient({ ...endpoint, ...httpOptions });
     const transportOptions = { ...httpOptions, session: client.#session };
     const buildTransport = (name: "url" | "handlerUrl") =>
-      new HttpTransport([endpoint[name]], transportOptions, async () => (await refreshEndpoint())[name]);
+      new HttpTransport([endpoint[name]], transportOptions, async () => (await refreshEndpoint(name))[name]);
     client.#transport = buildTransport("url");
     client.#handlerTransport = buildTransport("handlerUrl");
     return client;
   }
 
-  protected execute(name: string, parameters: object): Promise<unknown> {
-    return (name.startsWith("effect/") ? this.#handlerTransport : this.#transport).execute("/v1", name, parameters);
+  protected async execute(name: string, parameters: object): Promise<unknown> {
+    const transport = name.startsWith("effect/") ? this.#handlerTransport : this.#transport;
+    for (;;) {
+      try {
+        return await transport.execute("/v1", name, parameters);
+      } catch (error) {
+        // The daemon answers a submission after its effect, which may take many times an attempt's timeout.
+        if (!(name.startsWith("action/submit") && isTimeout(error) && (await this.#isCommitted(parameters))))
+          throw error;
+      }
+    }
+  }
+
+  async #isCommitted({ action, group }: { action?: Action; group?: ActionGroup }): Promise<boolean> {
+    const status = await this.getActionStatus((action ?? group!.actions[0]!).request_id).catch(() => undefined);
+    return status?.state === "committed";
   }
 
   protected readChangePages(parameters: OptionsOf<"changes">, signal?: AbortSignal): AsyncIterable<ChangePage> {
     return this.#transport.readChangePages("/v1", parameters, signal);
   }
 
-  protected async openEffectStream(filter: object): Promise<Omit<EffectSource, "closeStream">> {
+  protected async openEffectStream(filter: object): Promise<EffectStream> {
     // The daemon reads its clock later, so the estimate is never behind it by more than the resolution of `uptime`.
     const startedAtMs = uptime() * 1000;
     const { headers, events } = await this.#handlerTransport.openStream("/v1/effect/stream", filter, 0);
@@ -70,7 +112,10 @@ export class DaemonClient extends DeviceClient {
     return {
       effects: parseEffects(),
       getUptimeMs: () => uptime() * 1000 + offsetMs,
-      finishEffect: (report) => this.execute("effect/finish", report),
+      reopen: () =>
+        this.openEffectStream(filter).catch((error: unknown) =>
+          isUnavailable(error) ? undefined : Promise.reject(error),
+        ),
     };
   }
 }

@@ -1,12 +1,12 @@
 import { Client } from "./client.js";
-import { type EffectHandler, type EffectOptions, type EffectSource, EffectWorker } from "./effects.js";
+import { type EffectHandler, type EffectOptions, type EffectStream, EffectWorker } from "./effects.js";
 import type { DeviceOperations, OptionsOf, ResultOf, SearchHits } from "./types.js";
 
 const DEFAULT_MAX_RUNNING = 16;
 
 /** A device, in this process or behind its daemon. Reads and writes are local, and work offline. */
 export abstract class DeviceClient extends Client<DeviceOperations> {
-  protected abstract openEffectStream(filter: object): Promise<Omit<EffectSource, "closeStream">>;
+  protected abstract openEffectStream(filter: object): Promise<EffectStream>;
 
   /** Finds the items whose key and values have every word of `query`, best first. */
   async search(query: string, options: OptionsOf<"search", "query"> = {}): Promise<SearchHits> {
@@ -27,9 +27,6 @@ export abstract class DeviceClient extends Client<DeviceOperations> {
       max_running: options.max_running ?? DEFAULT_MAX_RUNNING,
       stream_id,
     });
-    return new EffectWorker(
-      { ...stream, closeStream: () => this.executeTyped("effect/close", { stream_id }) },
-      handler,
-    );
+    return new EffectWorker(stream, stream_id, (name, parameters) => this.execute(name, parameters), handler);
   }
 }

@@ -1,6 +1,6 @@
 import { type AddonDevice, convertError, loadAddon } from "./addon.js";
 import { DeviceClient } from "./device-client.js";
-import { type EffectSource, isInHandler, type PendingEffect } from "./effects.js";
+import { type EffectStream, isInHandler, type PendingEffect } from "./effects.js";
 import { HomestateError } from "./errors.js";
 import { decodeJson, encodeJson } from "./json.js";
 import type { ArgumentsOf, ChangePage, DeviceOperations, OptionsOf, ResultOf } from "./types.js";
@@ -22,6 +22,8 @@ export interface JoinOptions extends Pick<OpenOptions, "guardDirectory"> {
 export class Device extends DeviceClient {
   readonly #device: AddonDevice;
   #closing: Promise<void> | undefined;
+  /** By the known number of commits. A native wait cannot be cancelled, so the watches share one. */
+  readonly #commitListeners = new Map<number, Set<(commitCount: number | null) => void>>();
 
   private constructor(device: AddonDevice) {
     super();
@@ -62,17 +64,40 @@ export class Device extends DeviceClient {
       });
       if (page) yield page;
       after = page?.cursor ?? after;
-      if (!page?.has_more) commitCount = await abortWith(signal, this.#device.waitForCommit(commitCount));
+      if (!page?.has_more) commitCount = await this.#waitForCommit(commitCount, signal);
     }
   }
 
-  protected async openEffectStream(filter: object): Promise<Omit<EffectSource, "closeStream">> {
+  #waitForCommit(knownCount: number, signal: AbortSignal | undefined): Promise<number | null> {
+    signal?.throwIfAborted();
+    const listeners = this.#commitListeners.get(knownCount) ?? new Set();
+    if (!this.#commitListeners.has(knownCount)) {
+      this.#commitListeners.set(knownCount, listeners);
+      void this.#device.waitForCommit(knownCount).then((commitCount) => {
+        this.#commitListeners.delete(knownCount);
+        listeners.forEach((listener) => listener(commitCount));
+      });
+    }
+    return new Promise((resolve, reject) => {
+      const abort = () => {
+        listeners.delete(listener);
+        reject(signal?.reason);
+      };
+      const listener = (commitCount: number | null) => {
+        signal?.removeEventListener("abort", abort);
+        resolve(commitCount);
+      };
+      listeners.add(listener);
+      signal?.addEventListener("abort", abort, { once: true });
+    });
+  }
+
+  protected async openEffectStream(filter: object): Promise<EffectStream> {
     const stream = await this.#device.subscribeEffects(encodeJson(filter)).catch(convertError);
     async function* receiveEffects(): AsyncGenerator<PendingEffect> {
       for (let text; (text = await stream.receiveEffect()) !== null;) yield decodeJson<PendingEffect>(text);
     }
-    const finishEffect = (report: object) => this.execute("effect/finish", report);
-    return { effects: receiveEffects(), getUptimeMs: loadAddon().getUptimeMs, finishEffect };
+    return { effects: receiveEffects(), getUptimeMs: loadAddon().getUptimeMs };
   }
 
   /**
@@ -112,13 +137,4 @@ export class Device extends DeviceClient {
   async [Symbol.asyncDispose](): Promise<void> {
     await this.close();
   }
-}
-
-function abortWith<T>(signal: AbortSignal | undefined, promise: Promise<T>): Promise<T> {
-  signal?.throwIfAborted();
-  return new Promise((resolve, reject) => {
-    const abort = () => reject(signal?.reason);
-    signal?.addEventListener("abort", abort);
-    promise.then(resolve, reject).finally(() => signal?.removeEventListener("abort", abort));
-  });
 }

@@ -1,10 +1,13 @@
 /** Runs the effects of a stream, each at most once. */
 
 import { AsyncLocalStorage } from "node:async_hooks";
+import { setTimeout } from "node:timers/promises";
 
-import { isUnavailable } from "./errors.js";
+import { type HomestateError, isUnavailable } from "./errors.js";
 import { encodeJson } from "./json.js";
 import type { Effect, OptionsOf } from "./types.js";
+
+const REOPEN_INTERVAL_MS = 250;
 
 /** Throw it from a handler only if certainly nothing has happened. The action is refunded. */
 export class EffectFailed extends Error {
@@ -39,12 +42,12 @@ export interface PendingEffect {
 
 type Report = OptionsOf<"effect/finish", "effect_id" | "result"> & { result?: unknown };
 
-export interface EffectSource {
+export interface EffectStream {
   effects: AsyncIterable<PendingEffect>;
   /** At or after the device's reading of the clock of `deadline_uptime_ms`. */
   getUptimeMs(): number;
-  finishEffect(report: Report & { effect_id: string }): Promise<unknown>;
-  closeStream(): Promise<unknown>;
+  /** Present if the stream can end by itself. It returns the next one, or undefined while the daemon is unavailable. */
+  reopen?(): Promise<EffectStream | undefined>;
 }
 
 const runningHandler = new AsyncLocalStorage<{ isRunning: boolean }>();
@@ -67,60 +70,104 @@ async function callHandler(handler: EffectHandler, effect: Effect): Promise<Repo
   }
 }
 
-/** A running effect handler. */
+/** A running effect handler. That of a daemon's client follows the daemon's restarts. */
 export class EffectWorker {
-  readonly #source: EffectSource;
+  readonly #streamId: string;
+  readonly #execute: (name: string, parameters: object) => Promise<unknown>;
+  readonly #handler: EffectHandler;
+  #isStopping = false;
   /**
-   * Resolves when the stream has ended and every effect is reported. It rejects if the connection to the daemon is lost, and
-   * the daemon then reports the unfinished effects as `unknown`.
+   * Resolves after `stop` or the closing of an embedded device, when every effect is reported. It rejects, with a process
+   * warning, if the daemon refuses the stream.
    */
   readonly finished: Promise<void>;
 
-  constructor(source: EffectSource, handler: EffectHandler) {
-    this.#source = source;
-    this.finished = this.#runEffects(handler);
+  constructor(
+    stream: EffectStream,
+    streamId: string,
+    execute: (name: string, parameters: object) => Promise<unknown>,
+    handler: EffectHandler,
+  ) {
+    this.#streamId = streamId;
+    this.#execute = execute;
+    this.#handler = handler;
+    this.finished = this.#runStreams(stream);
+    this.finished.catch((error: unknown) => process.emitWarning(`the effect handler has stopped: ${error}`));
   }
 
   /** Takes no further effect, and waits for the running ones, unless a handler calls it. */
   async stop(): Promise<void> {
-    await Promise.race([this.#source.closeStream(), this.finished]);
+    this.#isStopping = true;
+    await Promise.race([this.#closeStream(), this.finished]);
     if (!isInHandler()) await this.finished;
   }
 
-  async #runEffects(handler: EffectHandler): Promise<void> {
+  /** The stream of an unavailable daemon ends by itself. */
+  async #closeStream(): Promise<void> {
+    await this.#execute("effect/close", { stream_id: this.#streamId }).catch(ignoreUnavailability);
+  }
+
+  async #runStreams(stream: EffectStream): Promise<void> {
     const running = new Set<Promise<void>>();
-    try {
-      for await (const effect of this.#source.effects) {
-        const task = this.#runEffect(handler, effect).finally(() => running.delete(task));
+    const receiveEffects = async (current: EffectStream) => {
+      for await (const effect of current.effects) {
+        const task = this.#runEffect(current, effect).finally(() => running.delete(task));
         running.add(task);
+      }
+    };
+    try {
+      await receiveEffects(stream).catch(ignoreUnavailability);
+      while (stream.reopen && !this.#isStopping) {
+        // The next stream has `max_running` slots of its own.
+        await Promise.all([...running, setTimeout(REOPEN_INTERVAL_MS)]);
+        const next = this.#isStopping ? undefined : await stream.reopen();
+        if (!next) continue;
+        // `stop` may have closed the stream before it was open.
+        await Promise.all([receiveEffects(next).catch(ignoreUnavailability), this.#isStopping && this.#closeStream()]);
       }
     } finally {
       await Promise.all(running);
     }
   }
 
-  async #runEffect(handler: EffectHandler, { effect_id, action, deadline_uptime_ms }: PendingEffect): Promise<void> {
+  async #runEffect(stream: EffectStream, effect: PendingEffect): Promise<void> {
     // Nothing may be awaited between this check and the handler's start.
-    const isLate = this.#source.getUptimeMs() >= (deadline_uptime_ms ?? Infinity);
-    const report: Report = isLate ? { outcome: "not_run" } : await callHandler(handler, action);
-    const finish = async (fields: Report) => this.#source.finishEffect({ ...fields, effect_id });
-    // The effect has ended, so an invalid result or amount must not change its outcome.
-    const describeError = (error: unknown) => ({
-      error: `the handler's result is invalid: ${(error as Error).message}`,
-    });
-    const charged = Number.isSafeInteger(report.charged) && report.charged! >= 0 ? report.charged : undefined;
-    await finish(report)
-      // The daemon may have closed an idle connection. It stores an effect's outcome only once.
-      .catch((error: unknown) => (isUnavailable(error) ? finish(report) : Promise.reject(error)))
+    const isLate = stream.getUptimeMs() >= (effect.deadline_uptime_ms ?? Infinity);
+    const report: Report = isLate ? { outcome: "not_run" } : await callHandler(this.#handler, effect.action);
+    const name = encodeJson(effect.action.request_id);
+    // The effect has ended, so an invalid result or amount changes no other part of its report.
+    if (!isValidCharge(report.charged ?? 0)) {
+      process.emitWarning(`charged ${report.charged} of ${name} is no whole amount, so its declared spend is charged`);
+      report.charged = undefined;
+    }
+    await this.#storeReport(effect, report)
       .catch((error: unknown) => {
         if (isUnavailable(error)) throw error;
-        const fields = { outcome: report.outcome, charged, result: describeError(error) };
-        return finish(fields).catch(() => Promise.reject(error));
+        const result = { error: `the handler's result is invalid: ${(error as Error).message}` };
+        return this.#storeReport(effect, { ...report, result }).catch(() => Promise.reject(error));
       })
       .catch((error: unknown) =>
-        process.emitWarning(
-          `the outcome ${report.outcome} of ${encodeJson(action.request_id)} is not stored: ${error}`,
-        ),
+        process.emitWarning(`the outcome ${report.outcome} of ${name} is not stored: ${error}`),
       );
   }
+
+  async #storeReport({ effect_id, action }: PendingEffect, report: Report): Promise<void> {
+    const finish = () => this.#execute("effect/finish", { ...report, effect_id });
+    await finish()
+      // The daemon may have closed an idle connection. It stores an effect's outcome only once.
+      .catch((error: unknown) => (isUnavailable(error) ? finish() : Promise.reject(error)))
+      .catch((error: unknown) => {
+        // After a restart or the loss of the stream, the daemon has recorded `unknown`.
+        if ((error as HomestateError).code !== "not_found" || report.outcome === "unknown") throw error;
+        return this.#execute("action/report", { request_id: `${action.device}:${action.request_id}`, report });
+      });
+  }
+}
+
+function isValidCharge(amount: number | bigint): boolean {
+  return (typeof amount === "bigint" || Number.isSafeInteger(amount)) && amount >= 0;
+}
+
+function ignoreUnavailability(error: unknown): void {
+  if (!isUnavailable(error)) throw error;
 }

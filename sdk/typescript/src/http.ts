@@ -13,8 +13,10 @@ const IDEMPOTENT_OPERATIONS = new Set([
   "action/cancel",
   "action/explain",
   "action/refund",
+  "action/report",
   "action/submit",
   "action/submit-group",
+  "effect/finish",
   "scope/create",
 ]);
 /** These operations become idempotent with an optional parameter, which has this name. */
@@ -24,10 +26,16 @@ const ID_PARAMETERS = new Map([
   ["put", "request_id"],
   ["write", "request_id"],
 ]);
+/** The `fetch` of Node.js waits 300 s for a response, so a longer wait for a decision takes several requests. */
+const MAX_WAIT_S = 240;
+/** The server refuses a longer `timeout_s`. */
+const MAX_TIMEOUT_S = 7 * 86_400;
 const MIN_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 2000;
 /** A stream sends a comment every 15 s. */
 const STREAM_IDLE_TIMEOUT_MS = 45_000;
+/** After the event loop was blocked, expired timers run before the sockets are read. So a timeout is confirmed this much later. */
+const TIMEOUT_GRACE_MS = 100;
 
 export interface HttpOptions {
   /** The bearer token, or a function that returns the current one for each attempt. */
@@ -51,6 +59,13 @@ export interface EventStream {
 /** Takes the error of `fetch`, whose cause has a code of OpenSSL or Node.js. */
 function isCertificateError(error: unknown): boolean {
   return /CERT|LEAF_SIGNATURE/.test(String((error as { cause?: { code?: unknown } } | undefined)?.cause?.code));
+}
+
+class TimeoutError extends Error {}
+
+/** Reports whether `error` is of a request that had no answer within its timeout. */
+export function isTimeout(error: unknown): boolean {
+  return error instanceof HomestateError && error.cause instanceof TimeoutError;
 }
 
 function buildUnavailableError(url: string, cause: unknown): HomestateError {
@@ -97,6 +112,15 @@ export class HttpTransport {
 
   /** Executes the operation `name` under the path `base`. */
   async execute(base: string, name: string, parameters: object): Promise<unknown> {
+    const { timeout_s = 0, offline } = parameters as { timeout_s?: number; offline?: boolean };
+    if (name.startsWith("action/submit") && !offline && timeout_s > MAX_WAIT_S && timeout_s <= MAX_TIMEOUT_S) {
+      const startedAtMs = performance.now();
+      const status = await this.execute(base, name, { ...parameters, timeout_s: MAX_WAIT_S });
+      const waitedS = (performance.now() - startedAtMs) / 1000;
+      // The server ends a wait early for a hold that it will not outlast.
+      if ((status as { state: string }).state !== "held" || waitedS < MAX_WAIT_S || waitedS >= timeout_s) return status;
+      return this.execute(base, name, { ...parameters, timeout_s: timeout_s - waitedS });
+    }
     const retryTimeoutMs = this.#options.retryTimeoutMs ?? 60_000;
     const idName = ID_PARAMETERS.get(name);
     const needsId = idName && retryTimeoutMs > 0 && !(parameters as Record<string, unknown>)[idName];
@@ -112,8 +136,8 @@ export class HttpTransport {
     retryTimeoutMs = this.#options.retryTimeoutMs ?? 60_000,
     signal?: AbortSignal,
   ): Promise<unknown> {
-    const { timeout_s, wait_s } = parameters as { timeout_s?: number; wait_s?: number };
-    const defaultWaitS = path.endsWith("/sync") ? 60 : 0;
+    const { timeout_s, wait_s, wait } = parameters as { timeout_s?: number; wait_s?: number; wait?: boolean };
+    const defaultWaitS = wait || path.endsWith("/sync") ? 60 : 0;
     const timeoutMs =
       (this.#options.attemptTimeoutMs ?? 30_000) + 1000 * Math.max(0, timeout_s ?? wait_s ?? defaultWaitS);
     const body = encodeJson(parameters);
@@ -227,7 +251,8 @@ class Attempt {
 
   setTimeout(timeoutMs: number): void {
     clearTimeout(this.#timer);
-    this.#timer = setTimeout(() => this.#controller.abort(new Error(`no answer within ${timeoutMs} ms`)), timeoutMs);
+    const abort = () => this.#controller.abort(new TimeoutError(`no answer within ${timeoutMs} ms`));
+    this.#timer = setTimeout(() => (this.#timer = setTimeout(abort, TIMEOUT_GRACE_MS)), timeoutMs);
   }
 
   finish(): void {

@@ -143,3 +143,22 @@ test("writes, watches and the event feed continue when a node is killed", async 
   await Promise.all(followers);
   assert.deepEqual((await households[0]!.list("note/")).items.map(getText), ["0", "1", "2", "3", "4"]);
 });
+
+test("a long wait for a decision takes several requests", async (context) => {
+  const [household, timeouts] = [cluster.buildClient().openHousehold(cluster.createHousehold()), [] as number[]];
+  context.mock.method(performance, "now", () => 1000 * timeouts.reduce((sum, timeout) => sum + timeout, 0));
+  context.mock.method(globalThis, "fetch", async (_: string, request: RequestInit) => {
+    timeouts.push(JSON.parse(request.body as string).timeout_s);
+    return Response.json({ state: "held" });
+  });
+  await household.submitAction({ request_id: "trip", kind: "book" }, { timeout_s: 500 });
+  assert.deepEqual(timeouts, [240, 240, 20]);
+});
+
+test("a call with wait has the time that the server may take", async (context) => {
+  const household = cluster.buildClient().openHousehold(cluster.createHousehold());
+  context.mock.method(globalThis, "fetch", async () => Response.json({ cloud_files_cleared: true }));
+  const timers = context.mock.method(globalThis, "setTimeout");
+  await household.call("erase", { prefix: "health/", wait: true });
+  assert.ok(timers.mock.calls.some((call) => call.arguments[1]! > 60_000));
+});

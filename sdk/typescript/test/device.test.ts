@@ -1,8 +1,12 @@
 import assert from "node:assert/strict";
 import { type ChildProcess, spawn } from "node:child_process";
-import { existsSync, rmSync, writeFileSync } from "node:fs";
+import { once } from "node:events";
+import { existsSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { createServer } from "node:http";
+import { createRequire } from "node:module";
 import { join } from "node:path";
 import { after, before, describe, test, type TestContext } from "node:test";
+import { setTimeout } from "node:timers/promises";
 
 import {
   type Action,
@@ -91,7 +95,16 @@ for (const [name, setUp] of setups) {
       const bytes = Uint8Array.from({ length: 1 << 20 }, (_, index) => index);
       await laptop.put("key", bytes);
       assert.deepEqual(getBytes(await laptop.get("key")), bytes);
-      for (const value of [null, undefined, NaN, new Map(), { nested: bytes }, "\ud800", [new Date(NaN)], Promise.resolve(1)]) {
+      for (const value of [
+        null,
+        undefined,
+        NaN,
+        new Map(),
+        { nested: bytes },
+        "\ud800",
+        [new Date(NaN)],
+        Promise.resolve(1),
+      ]) {
         await assert.rejects(laptop.put("key", value as never), { code: "invalid_input" });
       }
       await laptop.delete("key");
@@ -161,6 +174,22 @@ for (const [name, setUp] of setups) {
       assert.equal((await laptop.call("budget/show", { name: "weekly" })).spent, 171);
     });
 
+    test("overlapping writes of a key keep the order of their calls", async (context) => {
+      const { laptop } = await setUp(context);
+      const keys = Array.from({ length: 100 }, (_, index) => `rule/${index}`);
+      await Promise.all(
+        keys.flatMap((key) => [laptop.put(key, "first"), laptop.delete(key), laptop.write([{ key, value: "last" }])]),
+      );
+      assert.deepEqual((await laptop.list("rule/")).items.map(getText), Array(keys.length).fill("last"));
+    });
+
+    test("an invalid charge keeps the result", async (context) => {
+      const { laptop } = await setUp(context);
+      const worker = await laptop.startEffectHandler(() => new EffectResult("PNR123", 19.99));
+      assert.equal((await laptop.submitAction(buildBooking("trip"))).result, "PNR123");
+      await worker.stop();
+    });
+
     test("a watch resumes after a list, and ends with its signal", async (context) => {
       const { laptop } = await setUp(context);
       const [{ token }, controller, keys] = [await laptop.list("rule/"), new AbortController(), [] as string[]];
@@ -192,6 +221,79 @@ test("a client follows its daemon to new ports and a new token", async (context)
   await Promise.all([pages.return(undefined), worker.stop()]);
 });
 
+for (const signal of ["SIGKILL", "SIGTERM"] as const) {
+  test(`an effect handler and its outcome survive a daemon's ${signal}`, async (context) => {
+    const { laptop, directory } = await joinHousehold();
+    await laptop.close();
+    const daemon = await startDaemon(context, directory);
+    const [client, exit] = [await DaemonClient.connect(directory), once(daemon, "exit")];
+    const restart = exit.then(() => startDaemon(context, directory));
+    const worker = await client.startEffectHandler(async ({ request_id }) => {
+      if (request_id === "first") await Promise.all([daemon.kill(signal), signal === "SIGKILL" && exit]);
+      return new EffectResult(request_id, 30);
+    });
+    context.after(() => worker.stop());
+    await client.submitAction(buildBooking("first"));
+    await restart;
+    await client.submitAction(buildBooking("second"));
+    for (const id of ["first", "second"]) await waitUntil(async () => (await client.getActionStatus(id)).result === id);
+  });
+}
+
+test("a client sends nothing to the port of a killed daemon", async (context) => {
+  const { laptop, directory } = await joinHousehold();
+  await laptop.close();
+  const daemon = await startDaemon(context, directory);
+  const client = await DaemonClient.connect(directory, { retryTimeoutMs: 0 });
+  await Promise.all([once(daemon, "exit"), daemon.kill("SIGKILL")]);
+  const server = createServer((_, response) => response.end("{}")).listen(0, "127.0.0.1");
+  context.after(() => server.close());
+  await once(server, "listening");
+  const [path, address] = [join(directory, "daemon.json"), `127.0.0.1:${(server.address() as { port: number }).port}`];
+  const endpoint = { ...JSON.parse(readFileSync(path, "utf8")), http_address: address, handler_address: address };
+  writeFileSync(path, JSON.stringify(endpoint));
+  await assert.rejects(DaemonClient.connect(directory), { code: "unavailable" });
+  await assert.rejects(client.put("key", "value"), { code: "unavailable" });
+  await assert.rejects(client.call("effect/close", { stream_id: "id" }), { code: "unavailable" });
+});
+
+test("a submission waits for an effect that outlasts its attempts", async (context) => {
+  const { laptop, directory } = await joinHousehold();
+  await laptop.close();
+  await startDaemon(context, directory);
+  const [client, sendRequest] = [await DaemonClient.connect(directory), fetch];
+  const hastyClient = await DaemonClient.connect(directory, { attemptTimeoutMs: 5000, retryTimeoutMs: 0 });
+  let attemptCount = 0;
+  context.mock.method(globalThis, "fetch", (url: string, request: RequestInit) => {
+    attemptCount += Number(url.endsWith("action/submit"));
+    return sendRequest(url, request);
+  });
+  let isStarted = false;
+  const worker = await client.startEffectHandler(() => {
+    isStarted = true;
+    return waitUntil(() => attemptCount >= 3);
+  });
+  context.after(() => worker.stop());
+  const first = client.submitAction(buildBooking("slow"));
+  await waitUntil(() => isStarted);
+  assert.equal((await hastyClient.submitAction(buildBooking("slow"), { timeout_s: 0.1 })).outcome, "succeeded");
+  await first;
+});
+
+test("an answer that arrives while the event loop is blocked is no timeout", async (context) => {
+  const { laptop, directory } = await joinHousehold();
+  await laptop.close();
+  const daemon = await startDaemon(context, directory);
+  const client = await DaemonClient.connect(directory, { attemptTimeoutMs: 5000, retryTimeoutMs: 0 });
+  daemon.kill("SIGSTOP");
+  const status = client.call("status");
+  await setTimeout(500);
+  await new Promise((resolve) => setImmediate(resolve));
+  daemon.kill("SIGCONT");
+  Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 10_000);
+  assert.ok((await status).device);
+});
+
 test("an effect's result survives a failed connection to the daemon", async (context) => {
   const { laptop } = await joinWithDaemon(context);
   const worker = await laptop.startEffectHandler(() => {
@@ -215,6 +317,24 @@ test("a transfer whose answer is lost moves its amount once", async (context) =>
   context.mock.method(globalThis, "fetch", loseAnswer, { times: 1 });
   const budget = await laptop.call("budget/transfer", { name: "weekly", device: recipient, amount: 100 });
   assert.equal(budget.local_share, 400);
+});
+
+test("an aborted watch leaves no native wait", async (context) => {
+  const { laptop } = await joinHousehold();
+  const addon = createRequire(import.meta.resolve("homestate"))(`../addon/${process.platform}-${process.arch}.node`);
+  const waits = context.mock.method(addon.Device.prototype, "waitForCommit");
+  for (let index = 0; index < 20; index++) {
+    const controller = new AbortController();
+    const pages = laptop.watch("rule/", { signal: controller.signal });
+    await pages.next();
+    const lastPage = pages.next();
+    await setTimeout(0);
+    controller.abort();
+    await lastPage;
+  }
+  const knownCounts = waits.mock.calls.flatMap((call: { arguments: unknown[] }) => call.arguments);
+  assert.ok(knownCounts.length > 0 && new Set(knownCounts).size === knownCounts.length, String(knownCounts));
+  await laptop.close();
 });
 
 test("close waits for an effect, ends a watch and releases the store", async () => {

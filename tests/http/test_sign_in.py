@@ -178,6 +178,18 @@ def test_keys_rotate_at_a_url(home: Household, cluster: Cluster, jwks_server: tu
     assert "502" in set_auth(cluster, url, exit_code=1)["error"]
 
 
+def test_a_key_without_an_id_rotates(
+    home: Household, cluster: Cluster, jwks_server: tuple[str, dict[str, Any]]
+) -> None:
+    url, document = jwks_server
+    document["keys"] = [jwt.get_algorithm_by_name("ES256").to_jwk(KEYS["ES256"].public_key(), as_dict=True)]
+    set_auth(cluster, url)
+    assert home.list_statuses(home.gisela) == {200}
+    key = ec.generate_private_key(ec.SECP256R1())
+    document["keys"].append(build_jwk("ES256", key.public_key(), "new"))
+    assert home.list_statuses(home.sign_token(key=key, key_id="new")) == {200}
+
+
 def test_setting_needs_a_public_key_and_stores_no_private_one(home: Household, cluster: Cluster) -> None:
     path = home.directory / "other.json"
     weak_key = rsa.generate_private_key(65537, 1024).public_key()

@@ -43,9 +43,10 @@ struct FetchState {
 
 impl FetchState {
     /// Returns the keys that decide a token with `header`, which has arrived at `requested_at`.
-    fn find_keys(&self, header: &Header, requested_at: Instant) -> Option<Arc<KeySet>> {
+    fn find_keys(&self, header: &Header, needs_id: bool, requested_at: Instant) -> Option<Arc<KeySet>> {
         let CachedKeys { keys, fetched_at, withdrawn_ids } = self.cached.as_ref()?;
-        let max_age = if keys.iter_candidates(header).next().is_some() {
+        let is_named = || header.kid.as_ref().is_some_and(|id| keys.list_ids().contains(id));
+        let max_age = if keys.iter_candidates(header).next().is_some() && (!needs_id || is_named()) {
             let is_unreachable = self.failed_at.is_some_and(|time| time.elapsed() < FAILURE_LIFETIME);
             if is_unreachable { MAX_AGE } else { REFRESH_INTERVAL }
         } else if header.kid.as_ref().is_some_and(|id| withdrawn_ids.contains(id)) {
@@ -95,11 +96,16 @@ impl SourceCache {
         });
     }
 
-    async fn get_remote_keys(self: Arc<Self>, remote: &RemoteKeys, header: &Header) -> NodeResult<Arc<KeySet>> {
+    async fn get_remote_keys(
+        self: Arc<Self>,
+        remote: &RemoteKeys,
+        header: &Header,
+        needs_id: bool,
+    ) -> NodeResult<Arc<KeySet>> {
         let requested_at = Instant::now();
         let (keys, failed_at) = {
             let state = self.state.lock();
-            (state.find_keys(header, requested_at), state.failed_at)
+            (state.find_keys(header, needs_id, requested_at), state.failed_at)
         };
         if let Some(keys) = keys {
             if failed_at.is_some_and(|time| time.elapsed() >= RETRY_INTERVAL)
@@ -112,7 +118,7 @@ impl SourceCache {
         loop {
             let fetch_guard = self.fetch_lock.clone().lock_owned().await;
             let state = self.state.lock();
-            if let Some(keys) = state.find_keys(header, requested_at) {
+            if let Some(keys) = state.find_keys(header, needs_id, requested_at) {
                 return Ok(keys);
             }
             if state.attempted_at >= Some(requested_at) {
@@ -128,15 +134,20 @@ pub(crate) struct KeyCache(Mutex<Option<(KeySource, Arc<SourceCache>)>>);
 
 impl KeyCache {
     /// Returns keys that decide a token with `header`: they have its key, show its withdrawal, or were fetched after this
-    /// call began.
-    pub(super) async fn get_keys(&self, source: &KeySource, header: &Header) -> NodeResult<Arc<KeySet>> {
+    /// call began. With `needs_id`, a key or a header without an id does not count as a match.
+    pub(super) async fn get_keys(
+        &self,
+        source: &KeySource,
+        header: &Header,
+        needs_id: bool,
+    ) -> NodeResult<Arc<KeySet>> {
         let cache = {
             let mut current = self.0.lock();
             current.take_if(|(cached_source, _)| cached_source != source);
             current.get_or_insert_with(|| (source.clone(), Arc::default())).1.clone()
         };
         let text = match source {
-            KeySource::Remote(remote) => return cache.get_remote_keys(remote, header).await,
+            KeySource::Remote(remote) => return cache.get_remote_keys(remote, header, needs_id).await,
             KeySource::Document(text) => text,
         };
         let mut state = cache.state.lock();
@@ -196,7 +207,11 @@ mod tests {
 
         async fn has_key(&self, id: &str) -> Option<bool> {
             let header = Header { kid: Some(id.to_owned()), ..Header::new(Algorithm::EdDSA) };
-            self.cache.get_keys(&self.source, &header).await.ok().map(|keys| keys.iter_candidates(&header).count() == 1)
+            self.cache
+                .get_keys(&self.source, &header, false)
+                .await
+                .ok()
+                .map(|keys| keys.iter_candidates(&header).count() == 1)
         }
 
         async fn publish_key(&self, id: Option<&'static str>) {

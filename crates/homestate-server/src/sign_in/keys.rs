@@ -26,7 +26,13 @@ const MIN_RSA_MODULUS_BYTES: usize = 256;
 pub(super) struct KeySet(Vec<(Jwk, DecodingKey)>);
 
 /// Returns `None` for a key that is symmetric, weak, of an unknown type or for another use.
-fn parse_key(value: Value) -> Option<(Jwk, DecodingKey)> {
+fn parse_key(mut value: Value) -> Option<(Jwk, DecodingKey)> {
+    // RFC 7515 requires base64url without padding, but some issuers publish plain base64.
+    for name in ["n", "e", "x", "y"] {
+        if let Some(Value::String(text)) = value.get_mut(name) {
+            *text = text.trim_end_matches('=').replace('+', "-").replace('/', "_");
+        }
+    }
     let jwk: Jwk = serde_json::from_value(value).ok()?;
     let key = DecodingKey::from_jwk(&jwk).ok()?;
     let is_weak =
@@ -94,5 +100,18 @@ impl KeySet {
                 && header.kid.as_ref().zip(jwk.common.key_id.as_ref()).is_none_or(|(named, own)| named == own)
         };
         self.0.iter().filter(matches).map(|(_, key)| key)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_in_plain_base64_is_stored_in_base64url() {
+        let build_document = |x: String| json!({ "keys": [{ "crv": "Ed25519", "kty": "OKP", "x": x }] });
+        let keys = KeySet::parse(build_document(format!("+/{}=", "A".repeat(41))).to_string().as_bytes()).unwrap();
+        let stored: Value = serde_json::from_str(&keys.encode_public_keys()).unwrap();
+        assert_eq!(stored, build_document(format!("-_{}", "A".repeat(41))));
     }
 }

@@ -127,16 +127,25 @@ async fn decode_claims(cache: &KeyCache, setting: &AuthSetting, token: &[u8]) ->
     validation.validate_nbf = true;
     (validation.leeway, validation.reject_tokens_expiring_in_less_than) =
         (NOT_BEFORE_LEEWAY_S, NOT_BEFORE_LEEWAY_S + 1);
-    let keys = cache.get_keys(&setting.jwks, &header).await?;
-    let mut refusal = refuse_token("no key of the JWKS has signed it");
-    for key in keys.iter_candidates(&header) {
-        match jsonwebtoken::decode(token, key, &validation) {
-            Ok(data) => return Ok(data.claims),
-            Err(error) if *error.kind() == ErrorKind::InvalidSignature => {}
-            Err(error) => refusal = describe_error(error),
+    let decode_with = |keys: &KeySet| {
+        let mut refusal = None;
+        for key in keys.iter_candidates(&header) {
+            match jsonwebtoken::decode(token, key, &validation) {
+                Ok(data) => return Some(Ok(data.claims)),
+                Err(error) if *error.kind() == ErrorKind::InvalidSignature => {}
+                Err(error) => refusal = Some(Err(describe_error(error))),
+            }
         }
+        refusal
+    };
+    let keys = cache.get_keys(&setting.jwks, &header, false).await?;
+    let mut result = decode_with(&keys);
+    // Without an id on either side, only the signature shows that the token's key is a new one.
+    if result.is_none() && keys.iter_candidates(&header).next().is_some() {
+        let latest_keys = cache.get_keys(&setting.jwks, &header, true).await?;
+        result = (!Arc::ptr_eq(&keys, &latest_keys)).then(|| decode_with(&latest_keys)).flatten();
     }
-    Err(refusal)
+    result.unwrap_or_else(|| Err(refuse_token("no key of the JWKS has signed it")))
 }
 
 impl VerifiedToken {

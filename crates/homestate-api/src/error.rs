@@ -102,6 +102,7 @@ impl From<homestate::Error> for Error {
             | DeviceError::Closed(_)
             | DeviceError::Timeout { .. }
             | DeviceError::Suspended
+            | DeviceError::ClosedDuringCall
             | DeviceError::CertificateExpired => ErrorCode::Unavailable,
             _ => ErrorCode::Internal,
         };

@@ -198,8 +198,8 @@ impl Device {
     pub fn get_change_token(&self, prefix: String) -> Result<String> {
         let device = self.get_handle()?;
         // A saved token would be a valid prefix that never changes. Its checksum keeps a real prefix from parsing.
-        if prefix.parse::<ReadToken>().is_ok() {
-            return Ok(prefix);
+        if let Ok(token) = prefix.parse::<ReadToken>() {
+            return crate::scope::check_token_scope(&token, "").map(|()| prefix);
         }
         Ok(device.get_change_token(&prefix)?.to_string())
     }

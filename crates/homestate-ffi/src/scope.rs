@@ -1,9 +1,13 @@
 //! Scopes, and the items of one.
 
-use homestate::{PageRequest, ScopedItem, ScopedPage, ScopedStore};
+use homestate::{PageRequest, ReadToken, ScopedItem, ScopedPage, ScopedStore};
 use homestate_api::{Backend, CreateScope, ListScopes, LocalBackend};
+use homestate_core::scope::ScopeId;
 
-use crate::{Device, Item, ItemList, Write, error::Result};
+use crate::{
+    Device, Item, ItemList, Write,
+    error::{HomestateError, Result},
+};
 
 #[derive(uniffi::Record)]
 pub struct ScopeInfo {
@@ -38,6 +42,14 @@ impl From<ScopedItem> for Item {
 impl From<ScopedPage> for ItemList {
     fn from(page: ScopedPage) -> Self {
         Self { items: page.items.into_iter().map(Into::into).collect(), token: page.token.to_string() }
+    }
+}
+
+/// Fails unless `token` is of the scope of `stored_prefix`. Its changed keys would be read in the wrong one.
+pub(crate) fn check_token_scope(token: &ReadToken, stored_prefix: &str) -> Result<()> {
+    match ScopeId::from_key(token.read.get_name()) == ScopeId::from_key(stored_prefix) {
+        true => Ok(()),
+        false => Err(HomestateError::InvalidInput("the token is of another scope; watch it in that scope".to_owned())),
     }
 }
 
@@ -85,8 +97,9 @@ impl Scope {
 
     /// Returns the token from which the device's `wait_for_changes` reports future changes under `prefix`.
     pub fn get_change_token(&self, prefix: String) -> Result<String> {
-        if prefix.parse::<homestate::ReadToken>().is_ok() {
-            return Ok(prefix);
+        if let Ok(token) = prefix.parse::<ReadToken>() {
+            let stored_prefix = self.run_locally(|scope| Ok(scope.get_scope().encode_prefix("")?))?;
+            return check_token_scope(&token, &stored_prefix).map(|()| prefix);
         }
         Ok(self.run_locally(|scope| scope.get_change_token(&prefix))?.to_string())
     }

@@ -41,7 +41,8 @@ impl FromStr for HttpProxy {
                 if authority.as_str() == authority.host() { format!("{authority}:80") } else { authority.to_string() };
             parse_host(&address).is_ok().then(|| Self { address, authorization: proxy.basic_auth().cloned() })
         });
-        let message = "the proxy must have the form http://[USER:PASSWORD@]HOST[:PORT]";
+        let message = "the proxy must have the form http://[USER:PASSWORD@]HOST[:PORT], with any symbol in USER and PASSWORD \
+                       percent-encoded, as %40 for @";
         parsed.ok_or_else(|| io::Error::new(ErrorKind::InvalidInput, message))
     }
 }
@@ -93,4 +94,16 @@ fn build_refusal(status: StatusCode) -> io::Error {
     let advice = if status == StatusCode::PROXY_AUTHENTICATION_REQUIRED { "; check its user and password" } else { "" };
     let kind = if is_final { ErrorKind::PermissionDenied } else { ErrorKind::Other };
     io::Error::new(kind, format!("it answered CONNECT with {status}{advice}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn credentials_with_a_symbol_are_refused_with_the_remedy() {
+        let error = "http://user:a#b@proxy:80".parse::<HttpProxy>().unwrap_err();
+        assert!(error.to_string().contains("percent-encoded"), "{error}");
+        assert!("http://user:a%23b@proxy:80".parse::<HttpProxy>().is_ok());
+    }
 }

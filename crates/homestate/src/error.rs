@@ -85,6 +85,9 @@ pub enum Error {
     /// The call followed the closing of the device.
     #[error("the device was closed")]
     DeviceClosed,
+    /// The closing of the device interrupted a call that needs the cloud.
+    #[error("the device was closed during the call, which may still take effect")]
+    ClosedDuringCall,
     /// The call needs the store or a connection, which [`crate::Device::suspend`] has released.
     #[error("the device is suspended; resume it first")]
     Suspended,

@@ -121,6 +121,9 @@ impl ExecuteOnDevice for AuditAction {
 #[serde(deny_unknown_fields)]
 pub struct CancelAction {
     pub request_id: String,
+    /// Do not connect; a later sync sends the cancellation. Ignored by a cloud node.
+    #[serde(default, skip_serializing_if = "is_false")]
+    pub offline: bool,
 }
 
 impl ExecuteOnDevice for CancelAction {
@@ -130,6 +133,7 @@ impl ExecuteOnDevice for CancelAction {
         let may_be_pending = status.outcome.is_none_or(|outcome| outcome == Outcome::Unknown);
         // The gate decides an action that was sent. If it is unreachable, a later sync sends the cancellation.
         if (status.state == ActionState::Held || (status.state == ActionState::Committed && may_be_pending))
+            && !self.offline
             && let Ok(device) = backend.require_cloud()
             && let Err(error) = device.sync_without_effects(OPTIONAL_SYNC_TIMEOUT).await
         {

@@ -168,7 +168,7 @@ pub async fn run_command(command: ActionCommand, directory: &DirectoryArgs, is_j
         }
         ActionCommand::Cancel(name) => {
             let target = open_target()?;
-            target.call(CancelAction { request_id: name.resolve(&target).await? }).await?
+            target.call(CancelAction { request_id: name.resolve(&target).await?, offline: false }).await?
         }
         ActionCommand::Report { name, outcome, charged, result } => {
             let result = result.map(|text| parse_json(text.as_bytes())).transpose().context("--result is not JSON")?;

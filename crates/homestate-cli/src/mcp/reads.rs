@@ -1,14 +1,16 @@
 //! The record of what the model has read in this session.
 //!
 //! A read is never dropped. It is replaced only when the model has all of a later read that covers it,
-//! or when everything that changed under it is what the model itself wrote.
+//! or when everything that changed under it is what the model itself wrote. The reads of a deleted scope end once the
+//! model has been told.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use homestate_api::{Action, ActionState, ActionStatus, Changes, ErrorCode, GetActionStatus, Item, MAX_PAGE_ITEMS};
 use homestate_core::{
     Knowledge, Version,
+    scope::ScopeId,
     token::{Coverage, Read, ReadPoint, ReadToken, Selector, is_under_prefix},
 };
 use serde_json::Value;
@@ -34,6 +36,8 @@ pub struct ReadLog {
     recent_writes: Vec<OwnWrite>,
     /// The writes to absorb again, because that failed or an older page has replaced their tokens.
     replayed_writes: Vec<OwnWrite>,
+    /// The deleted scopes that had a declared read, until [`Self::check_deleted_scopes`].
+    deleted_scope_names: Vec<String>,
 }
 
 impl ReadLog {
@@ -57,6 +61,30 @@ impl ReadLog {
     pub fn drop_covered_reads(&mut self, prefix: &str, absent_tokens: &HashMap<String, ReadToken>) {
         self.declared.retain(|(name, _), _| !is_under_prefix(name.as_bytes(), prefix));
         self.item_tokens.retain(|key, token| absent_tokens.get(key) != Some(token));
+    }
+
+    /// Drops the reads and the expected writes of deleted scopes, which no recall can renew.
+    pub async fn remove_deleted_scopes(&mut self, target: &Target) -> Result<()> {
+        for (id, name) in self.names.remove_deleted_scopes(target).await? {
+            let (is_kept, declared_count) = (|stored: &str| ScopeId::from_key(stored) != Some(id), self.declared.len());
+            self.declared.retain(|(stored, _), _| is_kept(stored));
+            self.deleted_scope_names.extend((self.declared.len() < declared_count).then_some(name));
+            self.item_tokens.retain(|key, _| is_kept(key));
+            self.expected_writes.retain(|_, keys| keys.iter().all(|key| is_kept(key)));
+            self.replayed_writes.retain(|(key, _)| is_kept(key));
+        }
+        Ok(())
+    }
+
+    /// Fails once after [`Self::remove_deleted_scopes`] has dropped a declared read, on which the model may have planned.
+    pub fn check_deleted_scopes(&mut self) -> Result<()> {
+        match std::mem::take(&mut self.deleted_scope_names) {
+            names if names.is_empty() => Ok(()),
+            names => bail!(
+                "the scopes {names:?} were deleted after you recalled them, so nothing was submitted; plan again without \
+                 what they had, and repeat the call"
+            ),
+        }
     }
 
     pub fn get_recent_write_count(&self) -> usize {

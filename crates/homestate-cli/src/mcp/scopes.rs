@@ -4,8 +4,10 @@ use std::collections::HashMap;
 
 use anyhow::{Result, ensure};
 use homestate_api::{
-    ActionAudit, ActionList, ActionStatus, Get, Item, ListActions, ListScopes, Losses, ScopeList, SubscriptionInfo,
+    ActionAudit, ActionList, ActionStatus, ErrorCode, Get, Item, ListActions, ListScopes, Losses, ScopeList,
+    SubscriptionInfo,
 };
+use homestate_core::scope::ScopeId;
 use serde_json::{Value, json};
 
 use crate::target::Target;
@@ -113,11 +115,14 @@ impl ScopedName {
 pub struct NameTable {
     names: HashMap<String, ScopedName>,
     stored_names: HashMap<ScopedName, String>,
+    /// Those of `names`.
+    scopes: HashMap<ScopeId, String>,
 }
 
 impl NameTable {
     pub fn insert(&mut self, name: ScopedName, stored: &str) {
-        if name.scope.is_some() {
+        if let Some(scope) = &name.scope {
+            self.scopes.extend(ScopeId::from_key(stored).map(|id| (id, scope.clone())));
             self.names.insert(stored.to_owned(), name.clone());
             self.stored_names.insert(name, stored.to_owned());
         }
@@ -143,6 +148,25 @@ impl NameTable {
 
     pub fn get_name(&self, stored: &str) -> ScopedName {
         self.names.get(stored).cloned().unwrap_or_else(|| ScopedName { scope: None, text: stored.to_owned() })
+    }
+
+    /// Forgets the scopes that have been deleted, and returns their ids and names. A name may have a new scope.
+    pub async fn remove_deleted_scopes(&mut self, target: &Target) -> Result<HashMap<ScopeId, String>> {
+        let mut deleted_scopes = HashMap::new();
+        for (id, name) in &self.scopes {
+            let is_deleted = match target.call(Get { key: "k".to_owned(), scope: Some(name.clone()) }).await {
+                Ok(item) => ScopeId::from_key(item.token.read.get_name()) != Some(*id),
+                Err(error) => matches!(error.code, ErrorCode::NotFound | ErrorCode::PermissionDenied),
+            };
+            deleted_scopes.extend(is_deleted.then(|| (*id, name.clone())));
+        }
+        if !deleted_scopes.is_empty() {
+            let is_kept = |stored: &str| ScopeId::from_key(stored).is_none_or(|id| !deleted_scopes.contains_key(&id));
+            self.names.retain(|stored, _| is_kept(stored));
+            self.stored_names.retain(|_, stored| is_kept(stored));
+            self.scopes.retain(|id, _| !deleted_scopes.contains_key(id));
+        }
+        Ok(deleted_scopes)
     }
 
     pub async fn get_item(&self, target: &Target, stored_key: &str) -> Result<Item> {

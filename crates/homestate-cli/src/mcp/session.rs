@@ -236,6 +236,7 @@ impl Session {
         mode: WriteMode,
     ) -> Result<Value> {
         self.scopes.check_scope(&scope)?;
+        self.reads.remove_deleted_scopes(target).await?;
         let (policy, stored_key) =
             (target.call(ShowPolicy {}).await?, self.reads.names.encode_key(target, &scope, &key).await?);
         self.rights.check_write(target, &policy, &stored_key, value.is_none()).await?;
@@ -384,7 +385,7 @@ impl Session {
         if let Ok(status) = target.call(GetActionStatus { request_id: request.request_id.clone() }).await {
             self.scopes.check_status(status)?;
         }
-        self.scopes.check_status(target.call(request).await?)
+        self.scopes.check_status(target.call(CancelAction { offline: self.is_offline, ..request }).await?)
     }
 
     pub async fn synchronize(&self, target: &Target) -> Result<Value> {
@@ -404,6 +405,7 @@ impl Session {
     async fn prepare_action(&mut self, target: &Target, mut action: Action) -> Result<(Action, Attachment)> {
         ensure!(!action.accept_conflicts, "accept_conflicts is not available; call resolve_conflict");
         self.scopes.check_scope(&action.scope)?;
+        self.reads.remove_deleted_scopes(target).await?;
         for write in action.iter_writes() {
             self.reads.names.encode_key(target, &action.scope, &write.key).await?;
         }
@@ -420,6 +422,7 @@ impl Session {
         let attachment = match earlier {
             Some(earlier) => earlier,
             None => {
+                self.reads.check_deleted_scopes()?;
                 // With the executor `none`, the action would be charged and the handler would not run.
                 let policy_executor = policy.take_kind(&action.kind).and_then(|kind| kind.executor);
                 let uses_handler = policy_executor.is_none() && self.effect_command.is_some();

@@ -137,7 +137,7 @@ class Scope:
 
     @translate_errors
     def _poll_source(self, source: str | ItemList, timeout_s: float | None) -> Iterator[Item | None]:
-        token = self._scope.get_change_token(source) if isinstance(source, str) else source.token
+        token = self._scope.get_change_token(get_token(source))
         return self._device._poll_changes(token, timeout_s, self.get)
 
 
@@ -301,7 +301,7 @@ class Device:
 
     @translate_errors
     def _poll_source(self, source: str | ItemList, timeout_s: float | None) -> Iterator[Item | None]:
-        token = self._device.get_change_token(source) if isinstance(source, str) else source.token
+        token = self._device.get_change_token(get_token(source))
         return self._poll_changes(token, timeout_s, self.get)
 
     def _poll_changes(

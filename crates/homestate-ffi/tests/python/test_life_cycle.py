@@ -1,6 +1,8 @@
 """Suspension and imports."""
 
+import socket
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -87,3 +89,16 @@ def test_an_import_reads_a_byte_order_mark_and_crlf(laptop: Device, encoding: st
     assert len(laptop.list()) == 0
     assert laptop.import_file("valid.jsonl") == 2
     assert laptop.get("meal").text == "cr\u00eape"
+
+
+@pytest.mark.parametrize("is_closed", [False, True])
+def test_an_interrupted_online_call_is_unavailable(laptop: Device, is_closed: bool) -> None:
+    """The proxy never answers, so the call is in flight."""
+    laptop.close()
+    with socket.create_server(("127.0.0.1", 0)) as proxy, pytest.MonkeyPatch.context() as environment:
+        environment.setenv("HOMESTATE_PROXY", f"http://127.0.0.1:{proxy.getsockname()[1]}")
+        with Device("laptop") as device, ThreadPoolExecutor() as executor:
+            call = executor.submit(device.list_approvals)
+            with proxy.accept()[0]:
+                device.close() if is_closed else device.suspend()
+                assert isinstance(call.exception(), UnavailableError)

@@ -44,3 +44,15 @@ def test_erasure_removes_a_prefix_and_a_scope(laptop: homestate.Device) -> None:
     assert ([item.key for item in laptop.list("").items], laptop.list_scopes()) == (["notes"], [])
     with pytest.raises(Exception, match="last owner"):
         laptop.remove_member("owner")
+
+
+def test_a_list_is_watched_only_in_its_scope(laptop: homestate.Device) -> None:
+    laptop.create_scope("gifts", ["owner"])
+    gifts = laptop.open_scope("gifts")
+    items = gifts.list("idea/")
+    gifts.put("idea/kim", "a kite")
+    assert next(gifts.watch(items)).text == "a kite"
+    with pytest.raises(homestate.InvalidInputError, match="another scope"):
+        next(laptop.watch(items.token))
+    with pytest.raises(homestate.InvalidInputError, match="another scope"):
+        next(gifts.watch(laptop.list("idea/"), timeout_s=0))

@@ -259,7 +259,7 @@ impl HouseholdBackend {
             Request::GetActionStatus(request) => {
                 Response::GetActionStatus(self.get_action_status(request.request_id).await?)
             }
-            Request::CancelAction(CancelAction { request_id }) => {
+            Request::CancelAction(CancelAction { request_id, .. }) => {
                 Response::CancelAction(self.submit_contract_request(contract::Request::Cancel { request_id }).await?)
             }
             Request::ReportOutcome(ReportOutcome { request_id, report, overwrite }) => {

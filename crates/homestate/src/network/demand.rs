@@ -179,7 +179,9 @@ async fn run_call(
     let reply = async { Ok(context.shutdown.run_until_cancelled(tokio::time::timeout(timeout, receiver)).await) };
     let result = match context.run_unless_suspended(reply).await? {
         Some(Ok(Ok(result))) => result,
-        None | Some(Ok(Err(_))) => return Err(Error::DeviceClosed),
+        // A suspension drops the calls, and may have ended before this task sees it.
+        Some(Ok(Err(_))) if !context.shutdown.is_cancelled() => return Err(Error::Suspended),
+        None | Some(Ok(Err(_))) => return Err(Error::ClosedDuringCall),
         Some(Err(_)) => {
             record_timeout(context, &mut progress.lock());
             Ok(None)

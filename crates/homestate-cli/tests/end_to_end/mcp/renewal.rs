@@ -134,3 +134,39 @@ fn remember_is_no_read_of_the_versions_that_it_keeps() {
         assert_eq!(agent.call_tool("submit_action", action)["reason"], "stale_read");
     }
 }
+
+#[test]
+fn the_deletion_of_a_recalled_scope_stops_one_action() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    let agent = Agent::connect(&laptop);
+    for (request_id, is_recreated) in [("first", false), ("second", true)] {
+        laptop.call(&["scope", "create", "trip"]);
+        agent.call_tool("recall", json!({ "scope": "trip", "prefix": "" }));
+        agent.call_tool("remember", json!({ "scope": "trip", "key": "plan", "value": "Rome" }));
+        laptop.call(&["scope", "delete", "trip"]);
+        if is_recreated {
+            laptop.call(&["scope", "create", "trip"]);
+            let written = agent.call_tool("remember", json!({ "scope": "trip", "key": "plan", "value": "Oslo" }));
+            assert_eq!(written["conflict"], false, "{written}");
+        }
+        let submit = || agent.call_tool("submit_action", json!({ "request_id": request_id, "kind": "note" }));
+        let (refusal, status) = (submit(), submit());
+        assert!(refusal["error"].as_str().is_some_and(|error| error.contains("were deleted")), "{refusal}");
+        assert_eq!(status["state"], "committed", "{status}");
+    }
+}
+
+#[test]
+fn an_offline_server_does_not_connect_for_a_cancellation() {
+    let fixture = Fixture::start();
+    let [laptop, phone] = fixture.join_owners(["laptop", "phone"]);
+    let action = json!({ "request_id": "later", "kind": "note", "fresh_from": [phone.id] });
+    laptop.submit_action(&action, &["--timeout=1"]).expect_json(3);
+    laptop.call(&["sync"]);
+    let agent = Agent::connect_with(&laptop, &["--offline"]);
+    agent.call_tool("remember", json!({ "key": "seat", "value": "aisle" }));
+    assert_eq!(agent.call_tool("cancel_action", json!({ "request_id": "later" }))["state"], "held");
+    phone.call(&["sync"]);
+    assert!(phone.get_values("seat").is_empty());
+}

@@ -9,7 +9,7 @@ use homestate_core::{
     wire::{Hello, Message},
 };
 
-use super::{round::Evaluator, session::Session};
+use super::{recovery::read_report_progress, round::Evaluator, session::Session};
 
 /// A usage of at most the quota divided by this is reported as 0, because only an upper bound of it is cheap to get.
 const MIN_USAGE_DIVISOR: u64 = 16;
@@ -58,6 +58,7 @@ impl Evaluator<'_> {
         }
         if !session.has_leaf_report {
             session.deferred_hello = Some(Box::new(hello));
+            session.push_reply(Message::Staged(read_report_progress(&mut self.overlay, session.principal.device)?));
             return Ok(None);
         }
         if self.start_leaf_merge()? {

@@ -84,6 +84,7 @@ impl Evaluator<'_> {
     }
 
     fn begin_restore(&mut self, id: RestoreId, source: RestoreSource) -> Result<()> {
+        super::leaf_reports::reset_report_progress(&mut self.overlay)?;
         let active_stores = restore::read_activations(&mut self.overlay)?.list_stores();
         let position = self.overlay.get_knowledge()?.cursor.position;
         self.apply_restore_input(Input::Begin { id, source, position, now_ms: self.overlay.now_ms, active_stores })

@@ -1,6 +1,6 @@
 //! Stages the [reports of leaves](homestate_core::restore::LeafReportPart) as private items, which take no effect yet.
 //!
-//! A leaf repeats its report in each session until it has reloaded. Only the writes that are new are stored.
+//! A leaf continues its report in each session until it has reloaded. Only the writes that are new are stored.
 
 use homestate_core::{
     DeviceId, Error, Principal, Result, Role,
@@ -25,7 +25,7 @@ const REPORT_PREFIX: &str = SystemKey::LeafReport.get_prefix();
 pub(super) struct StagedReport {
     pub principal: Principal,
     pub batch_count: u64,
-    /// The last version of each actor in the batches.
+    /// The last version of each actor that the leaf has reported. It outlasts the merge, until the next restore.
     last_versions: VersionVector,
     /// A session has sent its last part since the last merge.
     is_complete: bool,
@@ -71,9 +71,24 @@ impl StagedReport {
         for index in 0..std::mem::take(&mut self.batch_count) {
             overlay.replace_authority_only_item(&self.build_batch_key(index), None)?;
         }
-        (self.last_versions, self.is_complete) = Default::default();
+        self.is_complete = false;
         self.store(overlay)
     }
+}
+
+/// Returns the versions that the leaf `device` need not report again.
+pub(crate) fn read_report_progress(overlay: &mut Overlay<'_>, device: DeviceId) -> Result<VersionVector> {
+    Ok(StagedReport::load(overlay, device)?.map(|report| report.last_versions).unwrap_or_default())
+}
+
+/// Call it when a restore begins, which may have lost writes that a leaf has received since its merged report.
+pub(super) fn reset_report_progress(overlay: &mut Overlay<'_>) -> Result<()> {
+    for mut report in StagedReport::list_all(overlay)? {
+        if report.batch_count == 0 && !std::mem::take(&mut report.last_versions).is_empty() {
+            report.store(overlay)?;
+        }
+    }
+    Ok(())
 }
 
 /// Deletes the reports of the leaves that `is_selected` accepts. No session may be in the middle of one.
@@ -147,6 +162,7 @@ impl Evaluator<'_> {
                 new_indexes.push(entry.index);
             }
         }
+        report.last_versions.extend(batch.versions.iter_last_versions());
         let Some(batch) = batch.filter(|entry| new_indexes.binary_search(&entry.index).is_ok())? else { return Ok(()) };
         // The leaf is blocked until its report is complete, and so is every other leaf.
         if let Some(error) = self.find_reupload_refusal(&batch, |_| Ok(true))? {
@@ -155,7 +171,6 @@ impl Evaluator<'_> {
         let key = report.build_batch_key(report.batch_count);
         self.overlay.replace_authority_only_item(&key, Some(system::encode_value(&batch)?))?;
         report.batch_count += 1;
-        report.last_versions.extend(batch.versions.iter_last_versions());
         Ok(())
     }
 }

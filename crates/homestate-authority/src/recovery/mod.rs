@@ -25,7 +25,7 @@ use homestate_core::{
 pub use self::generation::begin_generation;
 use self::reupload::{LeafMerge, ReportMerge};
 pub(crate) use self::{
-    leaf_reports::discard_leaf_reports,
+    leaf_reports::{discard_leaf_reports, read_report_progress},
     reupload::upload::{Upload, discard_uploads, is_upload_finished},
 };
 use crate::{Authority, Round, markers::CopiedVersions, overlay::Overlay, round::Evaluator};

@@ -23,7 +23,10 @@ use crate::{
     view::{ItemView, Transaction},
 };
 
-/// Follows a `Hello` with [`crate::leaf::LeafMode::Diverged`], which is answered after the last part.
+/// An interrupted report resumes at a part, so a part ends with the transaction that brings it to this size.
+const MAX_PART_RAW_BYTES: usize = 8 << 10;
+
+/// Follows the `Staged` that answers a `Hello` with [`crate::leaf::LeafMode::Diverged`]. `Welcome` follows the last part.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum LeafReportPart {
     /// The live writes after the fork, of authors without a store and then of the leaf, and then its pending writes. The
@@ -80,7 +83,7 @@ pub struct LeafReportBuilder {
 impl LeafReportBuilder {
     pub fn new(fork: Position, max_batch_raw_bytes: usize) -> Self {
         let (parts, builder, last_versions) = Default::default();
-        Self { fork, max_batch_raw_bytes, parts, builder, last_versions }
+        Self { fork, max_batch_raw_bytes: max_batch_raw_bytes.min(MAX_PART_RAW_BYTES), parts, builder, last_versions }
     }
 
     /// Ignores a write that does not follow its actor's previous one.

@@ -9,6 +9,7 @@ use crate::{
     leaf::{LeafMode, LeafRequest},
     log::Replica,
     request::Request,
+    restore::LeafReportPart,
     sync::{
         fragments::FragmentReceiver,
         log_receiver::LogReceiver,
@@ -35,6 +36,8 @@ pub(super) struct UploadState {
     pub leaf_revision: Option<u64>,
     /// `Hello` had [`LeafMode::Diverged`], and no pending write. The backlog is what is pending after the reload.
     awaits_reload: bool,
+    /// The cloud has yet to answer that `Hello` with the part of the leaf's report that it has.
+    pub awaits_report_progress: bool,
 }
 
 #[derive(Debug)]
@@ -117,6 +120,7 @@ impl Channel {
         self.upload_state = Some(UploadState {
             leaf_revision: hello.leaf.as_deref().map(|LeafRequest { revision, .. }| *revision),
             awaits_reload,
+            awaits_report_progress: awaits_reload,
             backlog: hello.knowledge.unpositioned.clone(),
             uploader: Uploader::new(self.kind, &hello, self.config.max_batch_raw_bytes),
             is_backlog_end_sent: false,
@@ -180,7 +184,19 @@ impl Channel {
         Ok(self.events.pop_front())
     }
 
+    /// Releases the parts of a leaf's report that the cloud lacks. It has those that `staged` covers.
+    pub fn resume_leaf_report(&mut self, staged: &VersionVector) {
+        self.get_upload_state().awaits_report_progress = false;
+        let is_staged = |part: &LeafReportPart| matches!(part, LeafReportPart::Writes(batch) if batch.versions.iter_last_versions().all(|last| staged.contains(last)));
+        self.control_messages.retain(|message| !matches!(message, Message::LeafReport(part) if is_staged(part)));
+    }
+
     pub fn poll_control_message(&mut self) -> Output {
+        if matches!(self.control_messages.front(), Some(Message::LeafReport(_)))
+            && self.get_upload_state().awaits_report_progress
+        {
+            return Output::Blocked;
+        }
         match self.control_messages.pop_front().or_else(|| self.fragment_receiver.poll_acknowledgement()) {
             Some(message) => Output::Message(message),
             None if self.own_manifest.is_incomplete() => {

@@ -171,6 +171,9 @@ impl CloudSession {
                 (self.withheld_fragment, self.is_fragment_in_flight) = (None, false);
                 rewind_replica(channel, replica, head, &epochs)?;
             }
+            Message::Staged(staged) if channel.get_upload_state().awaits_report_progress => {
+                channel.resume_leaf_report(&staged)
+            }
             Message::FragmentsReceived { .. } => self.is_fragment_in_flight = false,
             Message::OutOfBandLedgers(ledgers) => replica.add_out_of_band_ledgers(ledgers),
             Message::Response { id, result } => {

@@ -298,3 +298,49 @@ fn relayed_write_waits_for_its_author_if_the_log_lacks_the_value_that_it_replace
     [PHONE, LAPTOP, WATCH].into_iter().for_each(|index| world.sync(index));
     assert_everywhere(&world, "rule/seat", &["aisle"]);
 }
+
+/// Runs a session of the watch that ends before it has uploaded over `max_bytes`, and before its reload. Returns the bytes
+/// that it has tried to upload.
+fn run_short_session(world: &mut World, max_bytes: usize) -> usize {
+    let (session, mut exchange, mut incoming, mut byte_count) = (u64::MAX, Exchange::for_cloud(), Vec::new(), 0);
+    world.authority.open_session(session, world.get_store(WATCH).get_principal().clone());
+    loop {
+        for message in exchange.run_step(world.get_store(WATCH), incoming, usize::MAX).messages {
+            byte_count += message.get_bulk_bytes();
+            if byte_count <= max_bytes {
+                world.authority.receive(session, message);
+            }
+        }
+        world.run_rounds();
+        incoming = Vec::from_iter(std::iter::from_fn(|| world.authority.poll_reply(session)));
+        if incoming.is_empty() || byte_count > max_bytes {
+            break;
+        }
+    }
+    world.authority.close_session(session);
+    world.run_rounds();
+    byte_count
+}
+
+#[test]
+fn interrupted_report_resumes_also_after_its_merge() {
+    for is_relayed in [false, true] {
+        let mut world = create_world_with_two_leaves();
+        let (backup, keys) = (world.log.clone(), Vec::from_iter((0..100).map(|index| format!("rule/{index}"))));
+        keys.iter().for_each(|key| _ = world.get_store(WATCH).put(key, build_value(key)).unwrap());
+        world.sync(WATCH);
+        // The phone reports all but the last write first.
+        if is_relayed {
+            world.sync(PHONE);
+        }
+        put(&world, WATCH, "rule/last", "watch");
+        world.sync(WATCH);
+        restore_backup(&mut world, backup);
+        [LAPTOP, PHONE, RING].into_iter().for_each(|index| run_session(&mut world, index));
+        (0..20).for_each(|_| _ = run_short_session(&mut world, 50_000));
+        for key in keys.iter().map(String::as_str).chain(["rule/last"]) {
+            assert!(!world.log.get_item(key).unwrap().is_absent(), "{key}, is_relayed {is_relayed}");
+        }
+        assert_eq!(run_short_session(&mut world, usize::MAX), 0, "the merged writes were sent again");
+    }
+}

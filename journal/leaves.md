@@ -103,7 +103,6 @@ were applied to 1a6e2cde: it still fails with b836d053 alone, and passes with 34
   position, it arrives as an ordinary upload, and stays as a conflict
   ([script](../tests/known_bugs/scripts/backup/leaf-overwrite-conflicts-after-override.py)). The index has no `supersedes`, so a fix needs
   a stored list of missing predecessors, which each upload would check.
-- A leaf's report is not resumable: each session sends it from the start, and the authority stores only what is new.
 - A leaf does not save its lost summaries again. That needs a backup older than 90 days, and no full replica with the record.
 - A hold cannot await a leaf whose enrollment is lost, unless another store knows of it or it connects during the hold.
 - The server's CPU is still not profiled. The code agrees with the suspicion: in a household with a leaf, each full replica's

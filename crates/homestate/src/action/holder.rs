@@ -76,12 +76,14 @@ impl HolderDocument {
         candidates.find_guard(store, self.id, self.sequence, self.estimate_sync_time_ms(store))
     }
 
-    /// Returns the wall time of the saved sync, by the later of the authority's clock and this machine's.
+    /// Returns a wall time that the saved sync does not follow. After a reboot only the authority's clock shows it.
     fn estimate_sync_time_ms(&self, store: &Store) -> Option<i64> {
         let (reading, clock) = (self.clock_reading?, store.get_clock());
         let elapsed_ms = clock.get_boot_time().get_elapsed_ms(reading.requested_at);
-        let local_ms = elapsed_ms.map(|elapsed_ms| clock.get_wall_time_ms().saturating_sub_unsigned(elapsed_ms));
-        local_ms.max(Some(reading.cloud_ms))
+        Some(match elapsed_ms {
+            Some(elapsed_ms) => clock.get_wall_time_ms().saturating_sub_unsigned(elapsed_ms).max(reading.cloud_ms),
+            None => reading.cloud_ms.saturating_add_unsigned(CLOCK_MARGIN_MS),
+        })
     }
 }
 

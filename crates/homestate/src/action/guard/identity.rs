@@ -13,8 +13,8 @@ use crate::platform::{IS_BIRTH_TIME_IMMUTABLE, get_birth_time, read_file_id, rea
 
 /// The longest time that the copying of a guard is assumed to take.
 const MAX_COPY_DURATION: Duration = Duration::from_secs(1);
-/// Covers the difference between the clock of the file system and the estimate of a sync's time.
-const CLOCK_MARGIN: Duration = Duration::from_millis(500);
+/// Covers the rounding of a sync's time.
+const CLOCK_MARGIN: Duration = Duration::from_millis(20);
 
 /// Reports whether `file` is a copy of the guard that had the `recorded` identity.
 ///

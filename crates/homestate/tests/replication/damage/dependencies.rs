@@ -343,3 +343,20 @@ fn a_second_rebuild_that_loses_the_record_of_the_first_is_incomplete() {
         assert!(lost.is_incomplete || lost.write_count == 1, "{lost}");
     }
 }
+
+#[test]
+#[should_panic(expected = "Damaged")]
+fn known_issue_store_whose_write_waits_fails_an_unrelated_read() {
+    let network = lose_relayed_document(HUB, false);
+    network.stores[HUB].get("earlier").unwrap();
+}
+
+#[test]
+#[should_panic(expected = "Damaged")]
+fn known_issue_rebuilt_store_fails_an_intact_read_until_its_download_has_ended() {
+    let mut network = Network::new(2);
+    network.stores[LAPTOP].put("rule", "intact").unwrap();
+    network.stores[LAPTOP].put("document", "max=1000").unwrap();
+    damage_text(&mut network, LAPTOP, "max=1000");
+    network.stores[LAPTOP].get("rule").unwrap();
+}

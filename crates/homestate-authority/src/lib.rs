@@ -12,6 +12,7 @@
 //! So every reply but a lone `Welcome` is confirmed by a quorum. If any step fails, the driver drops the authority and
 //! ends its sessions. The log must not change during a call.
 
+mod approver_rights;
 mod archive;
 mod changes;
 mod contested;

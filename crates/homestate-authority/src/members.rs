@@ -18,6 +18,10 @@ use super::{
     session::{Phase, Session},
 };
 
+pub(super) fn build_member_removal_key(request_id: u64) -> String {
+    format!("{}{request_id:016x}", SystemKey::MemberRemoval.get_prefix())
+}
+
 fn build_final_removal_key(device: DeviceId) -> String {
     format!("{}{device}", SystemKey::FinalRemoval.get_prefix())
 }
@@ -25,7 +29,7 @@ fn build_final_removal_key(device: DeviceId) -> String {
 impl Evaluator<'_> {
     /// Removes the devices and the invites of `member`, and takes it out of every audience.
     pub(super) fn remove_member(&mut self, principal: &Principal, id: u64, member: &str) -> Result<Response> {
-        let request_key = format!("{}{id:016x}", SystemKey::MemberRemoval.get_prefix());
+        let request_key = build_member_removal_key(id);
         if principal.role != Role::Owner {
             return Err(Error::PermissionDenied("only an owner may remove a member".to_owned()));
         }

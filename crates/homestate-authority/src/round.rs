@@ -14,6 +14,7 @@ use homestate_core::{
 
 use super::{
     Household,
+    approver_rights::check_protected_request,
     download::Download,
     ingest,
     overlay::Overlay,
@@ -175,9 +176,14 @@ impl<'a> Evaluator<'a> {
     }
 
     fn answer_request(&mut self, session: &mut Session, id: u64, mut request: Request) -> Result<()> {
+        let mut permission = Ok(());
+        if let Request::WithoutApproverRights(protected) = request {
+            permission = check_protected_request(&mut self.overlay, session.principal.device, &protected);
+            request = protected.into();
+        }
         let requires_archive_acknowledgement = request.requires_archive_acknowledgement();
         session.record_request(&mut request, self.overlay.now_ms);
-        let result = match self.evaluate_request(session, id, request).transpose() {
+        let result = match permission.and_then(|()| self.evaluate_request(session, id, request)).transpose() {
             None => return Ok(()),
             Some(Err(error @ Error::Storage(_))) => return Err(error),
             Some(result) => result,
@@ -305,6 +311,7 @@ impl<'a> Evaluator<'a> {
             Request::WriteOnce(id, writes) => self.save_writes(principal, Some(id), writes),
             Request::Scope(request) => self.evaluate_scope_request(principal, request).map(Response::Scope),
             Request::Erasure(request) => self.evaluate_erasure_request(principal, request).map(Response::Erasure),
+            Request::WithoutApproverRights(_) => unreachable!("answer_request unwraps it"),
             Request::Compare(page) => page.compare(&mut self.overlay).map(Response::Compared),
             Request::DeclareLeaf(device) if principal.device == DeviceId::CLOUD => {
                 self.set_leaf(device, true).map(|()| Response::Done)

@@ -29,6 +29,36 @@ pub enum Request {
     DeclareLeaf(DeviceId),
     Scope(scope::Request),
     Erasure(erasure::Request),
+    /// From a caller that must not avoid an approval, such as the assistant. The authority checks it against its own policy.
+    WithoutApproverRights(ProtectedRequest),
+}
+
+/// The requests with which a caller could avoid an approval, as the variants of [`Request`] with the same names have them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ProtectedRequest {
+    Change(ChangeId, Box<model::Request>),
+    Contract(Box<model::Request>),
+    Membership(membership::Request),
+    Erasure(erasure::Request),
+}
+
+/// `purpose` is what a caller without an approver's rights has tried.
+pub fn build_approver_rights_error(purpose: &str) -> crate::Error {
+    crate::Error::PermissionDenied(format!(
+        "http-token and the bindings' `call` cannot {purpose}; use the `homestate` command, the console, approval-token or a \
+         binding's typed method"
+    ))
+}
+
+impl From<ProtectedRequest> for Request {
+    fn from(request: ProtectedRequest) -> Self {
+        match request {
+            ProtectedRequest::Change(id, request) => Self::Change(id, request),
+            ProtectedRequest::Contract(request) => Self::Contract(*request),
+            ProtectedRequest::Membership(request) => Self::Membership(request),
+            ProtectedRequest::Erasure(request) => Self::Erasure(request),
+        }
+    }
 }
 
 /// Fixed by the sender of a [`Request::Change`], and the same in each copy of it.
@@ -41,6 +71,23 @@ pub struct ChangeId {
 }
 
 impl Request {
+    /// Returns the request as a caller without an approver's rights sends it.
+    pub fn drop_approver_rights(self) -> Self {
+        Self::WithoutApproverRights(match self {
+            Self::Change(id, request) => ProtectedRequest::Change(id, request),
+            Self::Contract(request)
+                if request.is_owner_change() || matches!(request, model::Request::Refund { .. }) =>
+            {
+                ProtectedRequest::Contract(request.into())
+            }
+            Self::Membership(request @ membership::Request::RemoveDevice { .. }) => {
+                ProtectedRequest::Membership(request)
+            }
+            Self::Erasure(request @ erasure::Request::RemoveMember { .. }) => ProtectedRequest::Erasure(request),
+            request => return request,
+        })
+    }
+
     /// Reports whether the request succeeds only once it is archived. It takes effect at once.
     pub fn requires_archive_acknowledgement(&self) -> bool {
         matches!(

@@ -22,6 +22,7 @@ use crate::{
 #[derive(Clone)]
 pub struct Device {
     pub(crate) context: Arc<Context>,
+    has_approver_rights: bool,
     _shutdown: Arc<tokio_util::sync::DropGuard>,
 }
 
@@ -60,7 +61,7 @@ impl Device {
 
     pub(crate) fn from_store(store: Store, options: Options) -> Result<Self> {
         let context = Arc::new(Context::new(store, options)?);
-        Ok(Self { _shutdown: Arc::new(context.shutdown.clone().drop_guard()), context })
+        Ok(Self { _shutdown: Arc::new(context.shutdown.clone().drop_guard()), has_approver_rights: true, context })
     }
 
     /// Ends all connections, waits for their tasks and completes a due compaction. The store is released with the last handle.
@@ -94,7 +95,15 @@ impl Device {
     /// Sends `request` to the household's authority after all saved writes, and returns once the
     /// store shows its result. It is sent again if the connection breaks, so it must be idempotent.
     pub async fn send_request(&self, request: Request) -> Result<Response> {
+        let request = if self.has_approver_rights { request } else { request.drop_approver_rights() };
         network::send_request(&self.context, request).await
+    }
+
+    /// Returns a handle whose changes of the policy, the budgets and the members, and whose refunds, the cloud refuses while its
+    /// policy has an approval rule.
+    #[doc(hidden)]
+    pub fn drop_approver_rights(&self) -> Self {
+        Self { has_approver_rights: false, ..self.clone() }
     }
 
     /// Stays connected to the cloud, reconnecting as needed, until [`Self::stop_background_sync`].

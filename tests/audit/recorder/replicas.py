@@ -165,6 +165,8 @@ class Device(Replica):
         self, operation: str, body: Json, timeout_s: float = 6, headers: dict[str, str] | None = None
     ) -> Response:
         if self.kind == "daemon":
+            if operation in APPROVER_OPERATIONS:
+                headers = {"Authorization": f"Bearer {self.approval_token}", **(headers or {})}
             return super().call_api(operation, body, timeout_s, headers)
         with self.command_lock:
             if self.is_stopped or self.is_isolated and operation in CONNECTING_OPERATIONS:
@@ -202,6 +204,8 @@ class Device(Replica):
         return self.runner.run_command(arguments, self.direct_environment)[0] == 0
 
 
+# While the policy has an approval rule, `http-token` may not call these.
+APPROVER_OPERATIONS = ("budget/set", "budget/split", "budget/revoke", "action/refund")
 CONNECTING_OPERATIONS = ("sync", "action/cancel", "action/report", "action/refund")
 COMMAND_OPTIONS = ("replaces", "timeout_s", "peer", "transfer_id", "scope", "refund_id", "outcome", "charged")
 

@@ -27,6 +27,8 @@ pub(crate) trait ExecuteOnDevice: Operation {
 #[derive(Clone)]
 pub struct LocalBackend {
     device: Device,
+    /// The same device, without an approver's rights.
+    restricted_device: Device,
     pub(crate) effects: Arc<EffectRouter>,
     callers: Arc<Callers>,
     /// The caller of the current request, unless it has no identity.
@@ -40,7 +42,15 @@ pub struct LocalBackend {
 impl LocalBackend {
     pub fn new(device: Device) -> Self {
         let (effects, callers) = Default::default();
-        Self { device, effects, callers, caller: None, has_approver_rights: false, is_cloud_disabled: false }
+        Self {
+            restricted_device: device.drop_approver_rights(),
+            device,
+            effects,
+            callers,
+            caller: None,
+            has_approver_rights: false,
+            is_cloud_disabled: false,
+        }
     }
 
     /// Returns the backend of a binding. Its reads and writes are those of the device's handle.
@@ -74,26 +84,9 @@ impl LocalBackend {
 
     pub(crate) fn require_approver_rights(&self, purpose: &str) -> Result<()> {
         if !self.has_approver_rights {
-            let message = format!(
-                "http-token and the bindings' `call` cannot {purpose}; use the `homestate` command, the console, approval-token or a binding's typed method"
-            );
-            return Err(Error::new(ErrorCode::PermissionDenied, message));
+            return Err(homestate_core::request::build_approver_rights_error(purpose).into());
         }
         Ok(())
-    }
-
-    /// As [`Self::require_approver_rights`], but only if `is_protected` holds once the device is up to date.
-    pub(crate) async fn require_approver_rights_if(
-        &self,
-        purpose: &str,
-        is_protected: impl FnOnce(&mut StoreTransaction<'_>) -> Result<bool>,
-    ) -> Result<()> {
-        let Err(refusal) = self.require_approver_rights(purpose) else { return Ok(()) };
-        let device = self.require_cloud()?;
-        if device.get_sync_state().phase != homestate::ConnectionPhase::Synced {
-            device.sync_without_effects(crate::convert_timeout(crate::DEFAULT_SYNC_TIMEOUT_S)?).await?;
-        }
-        if self.read_store(is_protected)? { Err(refusal) } else { Ok(()) }
     }
 
     /// Returns the caller of the current request. A request without an identity is a caller of its own.
@@ -182,12 +175,12 @@ impl LocalBackend {
         }
     }
 
-    /// Returns the device for an operation that needs the cloud.
+    /// Returns the device for an operation that needs the cloud, with the rights of the current request.
     pub(crate) fn require_cloud(&self) -> Result<&Device> {
         if self.is_cloud_disabled {
             return Err(Error::new(ErrorCode::Unavailable, "this needs the cloud, and the daemon runs with --offline"));
         }
-        Ok(&self.device)
+        Ok(if self.has_approver_rights { &self.device } else { &self.restricted_device })
     }
 
     pub(crate) fn read_store<T>(&self, read: impl FnOnce(&mut StoreTransaction<'_>) -> Result<T>) -> Result<T> {

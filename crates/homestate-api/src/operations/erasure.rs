@@ -2,17 +2,13 @@
 
 use std::time::Duration;
 
-use homestate::{Device, StoreTransaction};
-use homestate_core::{
-    Role,
-    delegation::Delegation,
-    membership::{list_devices_and_sign_ins, list_invites},
-};
+use homestate::Device;
+use homestate_core::delegation::Delegation;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
 
-use super::{convert_timeout, household::has_approval_rule};
+use super::convert_timeout;
 use crate::{Empty, Error, LocalBackend, Result, local::ExecuteOnDevice};
 
 const DEFAULT_TIMEOUT_S: f64 = 60.0;
@@ -121,14 +117,6 @@ impl ExecuteOnDevice for RemoveMember {
         if self.wait && self.member == device.get_principal().member {
             return Err(Error::invalid_input("a device cannot wait for the removal of its own member"));
         }
-        let is_protected = |view: &mut StoreTransaction<'_>| {
-            let mut records = list_devices_and_sign_ins(view)?.into_iter();
-            Ok(records.any(|record| record.member == self.member && record.role == Role::Owner)
-                || list_invites(view)?.iter().any(|invite| invite.member == self.member && invite.role == Role::Owner)
-                || has_approval_rule(view)?)
-        };
-        let purpose = "remove an owner, or any member while the policy has an approval rule";
-        backend.require_approver_rights_if(purpose, is_protected).await?;
         device.remove_member(&self.member).await?;
         finish_erasure(device, timeout).await
     }

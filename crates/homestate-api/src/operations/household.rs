@@ -75,9 +75,6 @@ pub struct RemoveDevice {
 
 impl ExecuteOnDevice for RemoveDevice {
     async fn execute(self, backend: &LocalBackend) -> Result<DeviceList> {
-        // A removal takes an approver's means to deny an action.
-        let purpose = "remove a device while the policy has an approval rule";
-        backend.require_approver_rights_if(purpose, |view| has_approval_rule(view)).await?;
         backend.require_cloud()?.remove_device(self.device).await?;
         ListDevices {}.execute(backend).await
     }
@@ -101,15 +98,7 @@ pub struct SetPolicy {
 
 impl ExecuteOnDevice for SetPolicy {
     async fn execute(self, backend: &LocalBackend) -> Result<Policy> {
-        let device = backend.require_cloud()?;
-        // Whoever can drop an approval rule needs no approval.
-        let purpose = "replace a policy that has an approval rule";
-        backend.require_approver_rights_if(purpose, |view| has_approval_rule(view)).await?;
-        device.set_policy(self.policy).await?;
+        backend.require_cloud()?.set_policy(self.policy).await?;
         ShowPolicy {}.execute(backend).await
     }
-}
-
-pub(super) fn has_approval_rule(view: &mut dyn ItemView) -> Result<bool> {
-    Ok(contract::get_policy(view)?.kinds.values().any(|kind| kind.approval.is_some()))
 }

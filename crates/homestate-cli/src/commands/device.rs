@@ -91,7 +91,7 @@ pub async fn run_command(command: DeviceCommand, is_json: bool) -> Result<Output
         DeviceCommand::Compact(directory) => store::run_compact(&Target::open(&directory)?).await,
         DeviceCommand::Action(group) => action::run_command(group.arguments.command, &group.directory, is_json).await,
         DeviceCommand::Budget(group) => {
-            budget::run_command(group.arguments.command, &Target::open(&group.directory)?).await
+            budget::run_command(group.arguments.command, &Target::open_as_approver(&group.directory)?).await
         }
         DeviceCommand::Policy(group) => store::run_policy_command(group.arguments.command, &group.directory).await,
         DeviceCommand::Scope(group) => {

@@ -60,3 +60,39 @@ fn copy_of_a_forgotten_change_is_void_and_its_outcome_unknown() {
     assert!(matches!(world.send_as_operator(change), Ok(Response::Outdated { may_have_applied: true, .. })));
     assert_eq!(world.get_budget().limit, 64);
 }
+
+#[test]
+fn authority_refuses_a_caller_without_approver_rights_under_its_own_approval_rule() {
+    use homestate_core::{Error, erasure, membership};
+    let build_change =
+        |id, previous_id, request: contract::Request| Request::Change(ChangeId { id, previous_id }, request.into());
+    let build_refund = |refund_id: &str| {
+        Request::Contract(contract::Request::Refund {
+            request_id: "order".into(),
+            refund_id: refund_id.into(),
+            amount: 1,
+        })
+    };
+    let mut world = World::create_with_shares([0; 3]);
+    world.submit_and_sync(LAPTOP, build_booking("order", 10));
+    let policy = serde_json::from_str(r#"{"kinds": {"book": {"approval": {}}}}"#).unwrap();
+    let applied = [build_refund("first"), prepare_change(&mut world, 1, contract::Request::SetPolicy(policy))];
+    for request in applied.iter().chain(&applied) {
+        world.send_as_operator(request.clone().drop_approver_rights()).unwrap();
+    }
+    let head = world.get_head();
+    for request in [
+        build_change(2, Some(1), contract::Request::SetPolicy(Default::default())),
+        build_change(3, Some(1), build_limit_request(2000)),
+        build_refund("second"),
+        Request::Membership(membership::Request::RemoveDevice { device: get_device_id(WATCH) }),
+        Request::Erasure(erasure::Request::RemoveMember { id: 4, member: "kim".into() }),
+    ] {
+        let result = world.send_as_operator(request.drop_approver_rights());
+        assert!(
+            matches!(&result, Err(Error::PermissionDenied(cause)) if cause.contains("approval rule")),
+            "{result:?}"
+        );
+    }
+    assert_eq!(world.get_head(), head);
+}

@@ -1,0 +1,7 @@
+# Tests replaced for issue 71 (actions)
+
+| Test | Why | Replacement |
+|---|---|---|
+| `dependent_action_follows_the_outcome_and_ignores_its_writes` | It expected the `writes_on_success` to be deleted after a reported `failed`, which is the bug `overturned-failure-drops-success-writes` | The gate must hold exactly those writes, and nothing else |
+| `homestate-authority/tests/scripts/testdata/duplicates` | It expected the advice of a new request id for a committed action | The new message |
+| The recorder of `tests/audit`, and the testers' second checker | They changed budgets and refunded with `http-token` under an approval rule, which is now 403 | They send `approval-token` for those operations. `only_the_approval_token_approves_or_drops_the_rule` asserts the refusal |

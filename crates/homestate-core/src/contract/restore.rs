@@ -188,13 +188,16 @@ pub fn restore_decision(
     record: &ActionRecord,
     (member, submitted_at_ms): (&str, i64),
 ) -> Result<bool> {
-    let mut has_written = get_record(transaction, id)?.as_ref() != Some(record);
+    // The gate writes no trail for an action of which it has received only the cancellation.
+    let lacks_trail = record.get_commit().is_none() && record.details.trail.is_none();
+    let mut has_written = lacks_trail || get_record(transaction, id)?.as_ref() != Some(record);
     if has_written {
         let mut record = record.clone();
         // The reply had no trail, and the policy of that time is unknown.
         if record.details.trail.is_none() {
             let header = TrailHeader::new(submission, member, submitted_at_ms);
             record.details.trail = Some(Trail::new(header, submission, None, false)?);
+            super::erasure::clear_refusal(transaction, &submission.reads, &mut record)?;
         }
         write_record(transaction, id, &record)?;
     }

@@ -121,7 +121,7 @@ impl Fingerprint {
     }
 
     /// Returns why `device` refused the action, if `guarded` lists that or the guard did at a restore of its store.
-    /// Fails if it refused other content.
+    /// Fails if it refused or cancelled other content.
     pub fn find_refusal<'a>(
         view: &mut dyn ItemView,
         device: DeviceId,
@@ -129,6 +129,10 @@ impl Fingerprint {
         guarded: impl IntoIterator<Item = &'a Self>,
     ) -> Result<Option<Reason>> {
         let request_id = &submission.request_id;
+        let (cancellation, mut has_other_cancellation) = (Self::for_cancellation(submission), false);
+        let is_other_cancellation =
+            |known: &Self| known.request_hash == cancellation.request_hash && *known != cancellation;
+        let guarded = guarded.into_iter().inspect(|known| has_other_cancellation |= is_other_cancellation(known));
         let mut fingerprint = Self::find_guarded_refusal(guarded, request_id);
         if fingerprint.is_none() && view.may_have_items(LOST_PREFIX)? {
             let key = build_key(device, hash_refusal(request_id));
@@ -136,6 +140,13 @@ impl Fingerprint {
                 let stored: Option<Self> = system::decode_item(&item, |left, _| left)?;
                 fingerprint = fingerprint.or(Self::find_guarded_refusal(&stored, request_id));
             }
+        }
+        if view.may_have_items(LOST_PREFIX)? {
+            let stored = system::read_first_value(view, &build_key(device, cancellation.request_hash))?;
+            has_other_cancellation |= stored.as_ref().is_some_and(is_other_cancellation);
+        }
+        if has_other_cancellation {
+            return Err(ActionId::new(request_id, device).build_content_error());
         }
         match fingerprint.and_then(|fingerprint| fingerprint.get_refusal_reason()) {
             Some(reason) if fingerprint != Some(Self::for_refusal(submission, reason)) => {

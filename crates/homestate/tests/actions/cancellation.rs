@@ -42,3 +42,19 @@ fn cancellation_of_the_action_of_another_device_is_an_error() {
     let error = world.get_store(PHONE).cancel_action("trip").unwrap_err().to_string();
     assert!(error.contains("which submitted"), "{error}");
 }
+
+#[test]
+fn request_id_of_a_cancellation_that_a_restore_has_lost_takes_no_other_content() {
+    for has_synchronized in [false, true] {
+        let mut world = World::create();
+        let (backup, action) = (world.take_backup(LAPTOP), Action::new("order", "book"));
+        world.submit(LAPTOP, action.clone());
+        assert_refused(&world.get_store(LAPTOP).cancel_action("order").unwrap(), Reason::Cancelled);
+        world.reopen_device(LAPTOP, Some(&backup));
+        if has_synchronized {
+            world.sync(LAPTOP);
+        }
+        assert!(world.get_store(LAPTOP).submit_action(Action::new("order", "ride")).is_err());
+        assert_refused(&world.submit_and_sync(LAPTOP, action), Reason::Cancelled);
+    }
+}

@@ -417,3 +417,14 @@ fn audit_has_the_time_of_the_submission_of_an_action_that_was_queued() {
         assert_eq!(world.get_store(WATCH).audit_action("trip").unwrap().submitted_at_ms, Some(submitted_at_ms));
     }
 }
+
+#[test]
+fn audit_of_an_action_that_is_cancelled_behind_an_upload_has_its_reads_and_payload() {
+    let mut world = World::create();
+    let (reads, payload) = (vec![world.get_store(PHONE).get("rule").unwrap().token], Some("17".parse().unwrap()));
+    queue_action(&mut world, Action { reads, payload: payload.clone(), ..Action::new("trip", "book") }, true);
+    world.get_store(PHONE).cancel_action("trip").unwrap();
+    world.deliver_messages();
+    let audit = world.get_store(PHONE).audit_action("trip").unwrap();
+    assert_eq!((audit.payload, audit.reads.len()), (payload, 1));
+}

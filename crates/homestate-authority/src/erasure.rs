@@ -24,6 +24,7 @@ use super::{
     Authority, Round,
     overlay::Overlay,
     recovery::{discard_leaf_reports, discard_uploads},
+    request_ids::record_scope_request_ids,
     round::Evaluator,
 };
 
@@ -58,6 +59,10 @@ enum Phase {
     },
     /// The only phase of a job without a prefix. It clears the actions of the erasures that stores have reported.
     ReportedRecords {
+        after_key: Option<String>,
+    },
+    /// The last phase of a scope's deletion, which needs the scope's key.
+    RequestIds {
         after_key: Option<String>,
     },
 }
@@ -370,6 +375,9 @@ impl Evaluator<'_> {
                 Phase::Records { after_key } => {
                     self.run_step(&operator, |context| range.clear_records(context, after_key))
                 }
+                Phase::RequestIds { after_key } => range
+                    .deleted_scope
+                    .map_or(Ok(true), |id| record_scope_request_ids(&mut self.overlay, id, after_key)),
                 Phase::ReportedRecords { after_key } => {
                     let erased = load_reported_erasures(&mut self.overlay)?;
                     self.run_step(&operator, |context| ErasedRange::clear_reported_records(context, &erased, after_key))
@@ -382,7 +390,10 @@ impl Evaluator<'_> {
                 _ if !is_phase_finished => break false,
                 Phase::Items => Phase::PendingActions,
                 Phase::PendingActions => Phase::Records { after_key: None },
-                Phase::Records { .. } | Phase::ReportedRecords { .. } => break true,
+                Phase::Records { .. } if range.deleted_scope.is_some() && record_key.is_some() => {
+                    Phase::RequestIds { after_key: None }
+                }
+                Phase::Records { .. } | Phase::ReportedRecords { .. } | Phase::RequestIds { .. } => break true,
             };
             if self.overlay.get_write_count() > 0 {
                 break false;

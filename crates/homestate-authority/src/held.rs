@@ -16,6 +16,7 @@ use super::{
     downtime::TIME_POLL_INTERVAL_MS,
     quota_enforcer::Restriction,
     recovery::HouseholdMode,
+    request_ids,
     round::Evaluator,
     session::{Phase, Session},
 };
@@ -128,8 +129,11 @@ impl Evaluator<'_> {
             self.household.marker_rules.policy.take();
         }
         let (restriction, previous_count) = (Restriction::for_request(&request), self.overlay.get_write_count());
+        let scoped_ids = request_ids::list_scoped_ids(&request, session.principal.device);
         let begin = |context: &mut Context<'_>| contract::begin_request(context, request);
-        match self.run_restricted_step(&session.principal, restriction, begin)? {
+        let answer = self.run_restricted_step(&session.principal, restriction, begin)?;
+        scoped_ids.iter().try_for_each(|id| request_ids::record_request_id(&mut self.overlay, id))?;
+        match answer {
             Answer::Ready(response) => {
                 if response.is_decision() {
                     self.decision_write_count += self.overlay.get_write_count() - previous_count;

@@ -36,6 +36,7 @@ mod partial_uploads;
 mod probe;
 mod quota_enforcer;
 mod recovery;
+mod request_ids;
 mod returning_holder;
 mod reverted_reports;
 mod round;

@@ -125,6 +125,11 @@ pub trait ItemView {
         Ok(None)
     }
 
+    /// Returns what a device keeps outside the log in place of the authority's private item `key`.
+    fn read_private_value(&mut self, _key: &str) -> Result<Option<Vec<u8>>> {
+        Ok(None)
+    }
+
     /// Returns what the token of a read of this view holds. Its size is bounded.
     fn get_read_point(&mut self) -> Result<ReadPoint> {
         Ok(ReadPoint::new(self.get_household(), self.get_knowledge()?))

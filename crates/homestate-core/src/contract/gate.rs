@@ -227,7 +227,7 @@ impl<'a> Evaluation<'a> {
                 expires_at_ms,
             )
         });
-        id.check_content(&record.content_hash, &submission.content_hash)?;
+        id.check_record(&record, &submission.content_hash)?;
         let may_repeat_webhook = log_gap::may_have_sent_webhook(context.transaction, input, is_stored)?;
         let expires_at_ms =
             if let Decision::Held(hold) = &record.decision { hold.expires_at_ms } else { expires_at_ms };

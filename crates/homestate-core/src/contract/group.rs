@@ -56,7 +56,7 @@ pub(super) fn submit_group(context: &mut Context<'_>, group: ActionGroup) -> Res
         );
         crate::scope::Scopes::check_submitted_id(context.transaction, &id, context.principal)?;
         match get_record(context.transaction, &id)? {
-            Some(record) => id.check_content(&record.content_hash, &submission.content_hash)?,
+            Some(record) => id.check_record(&record, &submission.content_hash)?,
             None => undecided.push(submission),
         }
     }

@@ -71,9 +71,28 @@ impl ActionId {
         if is_same_content(known, submitted) { Ok(()) } else { Err(self.build_content_error()) }
     }
 
+    /// As [`Self::check_content`], with an error that states the decision in `record`.
+    pub fn check_record(&self, record: &ActionRecord, submitted: &ContentHash) -> Result<()> {
+        match is_same_content(&record.content_hash, submitted) {
+            true => Ok(()),
+            false => Err(self.build_reuse_error("with other content", Some(record))),
+        }
+    }
+
     pub fn build_content_error(&self) -> Error {
+        self.build_reuse_error("with other content", None)
+    }
+
+    /// It advises a new request id only if `record` proves that the first request has had no effect.
+    pub(crate) fn build_reuse_error(&self, difference: &str, record: Option<&ActionRecord>) -> Error {
+        let state = match record.map(|record| &record.decision) {
+            Some(Decision::Refused(_)) => "was refused; use a new request_id",
+            Some(Decision::Committed(_)) => "has committed; another request_id would run it again",
+            Some(Decision::Held(_)) => "is held and may yet commit; another request_id could run it twice",
+            None => "may have taken effect; a retry must repeat the same content, tokens included",
+        };
         Error::InvalidInput(format!(
-            "request_id {:?} already names a request with other content; use a new request_id",
+            "request_id {:?} already names a request {difference}, which {state}",
             self.request_id
         ))
     }

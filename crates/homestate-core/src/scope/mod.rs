@@ -9,7 +9,9 @@ mod cipher;
 mod items;
 mod readable;
 mod records;
+mod request_ids;
 
+pub use self::request_ids::RequestIdEntry;
 pub use self::{
     items::DecodedItem,
     readable::{Scopes, has_stored_form},

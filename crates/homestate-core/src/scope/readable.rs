@@ -1,6 +1,6 @@
 //! The scopes that one reader may read, for what spans scopes: request ids, statuses and messages.
 
-use super::{Scope, ScopeId, ScopeRecord, list_scopes};
+use super::{Scope, ScopeId, ScopeRecord, list_scopes, request_ids::find_deleted_id};
 use crate::{
     DeviceId, Error, Principal, Result,
     model::{
@@ -152,7 +152,8 @@ impl Scopes {
         }
     }
 
-    /// Returns the stored form of `id`: the first that has a record or that `is_known` accepts, or else the default scope's.
+    /// Returns the stored form of `id`: the first that has a record or that `is_known` accepts, or else that of a deleted scope
+    /// or the default one.
     pub fn find_stored_id(
         &self,
         view: &mut dyn ItemView,
@@ -160,14 +161,15 @@ impl Scopes {
         is_known: impl Fn(&str) -> bool,
     ) -> Result<ActionId> {
         for form in self.iter_forms(&id.request_id).map(|form| ActionId::new(&form, id.device)) {
-            if self.0.is_empty() || is_known(&form.request_id) || get_record_or_hold(view, &form)?.is_some() {
+            if is_known(&form.request_id) || get_record_or_hold(view, &form)?.is_some() {
                 return Ok(form);
             }
         }
-        Ok(id.clone())
+        Ok(find_deleted_id(view, id)?.unwrap_or_else(|| id.clone()))
     }
 
-    /// Fails if the submitter of the stored `id` has used that request id in another scope. `is_known` reports the stored ids
+    /// Fails if the submitter of the stored `id` has used that request id in another scope, even a deleted one.
+    /// `is_known` reports the stored ids
     /// that it has used and that `view` does not record.
     pub fn check_unique_id(view: &mut dyn ItemView, id: &ActionId, is_known: impl Fn(&str) -> bool) -> Result<()> {
         Self::load(view)?.check_other_forms(view, id, is_known)
@@ -181,12 +183,20 @@ impl Scopes {
 
     fn check_other_forms(&self, view: &mut dyn ItemView, id: &ActionId, is_known: impl Fn(&str) -> bool) -> Result<()> {
         let Some(request_id) = self.decode_name(&id.request_id) else { return Ok(()) };
+        let caller_id = ActionId::new(&request_id, id.device);
         for form in self.iter_forms(&request_id).filter(|form| *form != id.request_id) {
-            if is_known(&form) || get_record_or_hold(view, &ActionId::new(&form, id.device))?.is_some() {
-                return Err(ActionId::new(&request_id, id.device).build_content_error());
+            let record = get_record_or_hold(view, &ActionId::new(&form, id.device))?;
+            if is_known(&form) || record.is_some() {
+                return Err(caller_id.build_reuse_error("with other content", record.as_ref()));
             }
         }
-        Ok(())
+        match find_deleted_id(view, &caller_id)? {
+            // Before 0.5.0 the request id may have been used again.
+            Some(deleted) if !is_known(&id.request_id) && get_record_or_hold(view, id)?.is_none() => {
+                Err(caller_id.build_reuse_error("of a deleted scope", get_record_or_hold(view, &deleted)?.as_ref()))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Returns the stored form of an action of `device`. `is_known` is that of [`Self::check_unique_id`].

@@ -225,6 +225,8 @@ declare_system_keys! {
     ReportedWrites = "reported", Both, Household, First;
     /// A private scope's key.
     ScopeKey = "scope-key", Authority, Authority, First;
+    /// The stored form of a request id of a named scope, for a submitter without a store.
+    RequestId = "request-id", Authority, Authority, First;
     /// The stores that may have writes which the archive lacks.
     Activations = "activations", Authority, Authority, First;
     /// The stores that a later one of their device has replaced.

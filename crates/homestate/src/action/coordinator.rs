@@ -488,8 +488,12 @@ fn prepare_release(step: &mut Step<'_, '_>, unfunded_spends: &[Spend]) -> Result
 }
 
 impl<'a> Step<'a, '_> {
-    /// Has the share released that the gate needs for `spend`, which saves it a recall. Returns whether it needs any.
-    pub fn request_release(&mut self, spend: &Spend) -> Result<bool> {
+    /// Has the share released that the gate needs for `submission`, which saves it a recall. Returns whether it needs any.
+    pub fn request_release(&mut self, submission: &Submission) -> Result<bool> {
+        // A schedule reserves no money before its time.
+        let Some(spend) = submission.spend.as_ref().filter(|_| submission.extension.not_before.is_none()) else {
+            return Ok(false);
+        };
         let is_needed = !self.holder.is_restored
             && escrow::find_release_for_spend(self.transaction, self.process.holder, spend)? > 0;
         self.output.unfunded_spends.extend(is_needed.then(|| spend.clone()));

@@ -170,6 +170,7 @@ impl Store {
         send_timeout: Duration,
     ) -> Result<ActionStatus> {
         step.holder.related_guards.lock_index(self)?;
+        crate::scopes::request_ids::record_request_id(step.transaction, &action.request_id)?;
         let evaluation = evaluate_action(step, entries, action)?;
         step.transaction.record_action_writes(action)?;
         let (mut submission, decision) = match evaluation {
@@ -364,7 +365,7 @@ fn evaluate_action(step: &mut Step<'_, '_>, entries: &[Entry], action: &Action) 
     homestate_core::scope::Scopes::check_unique_id(step.transaction, &id, |form| find_entry(entries, form).is_some())?;
     let record = contract::get_record_or_hold(step.transaction, &id)?;
     if let Some(record) = &record {
-        id.check_content(&record.content_hash, &submission.content_hash)?;
+        id.check_record(record, &submission.content_hash)?;
     }
     if let Some(entry) = find_entry(entries, &action.request_id).map(|index| &entries[index]) {
         let known_hash = entry.submission.content_hash;
@@ -574,9 +575,7 @@ fn insert_entry<'a>(
     let is_live = is_held && may_precede_backlog && step.is_connected && step.can_execute(&submission);
     let is_sent_next = is_live && has_free_slot(step, entries, &submission)?;
     if is_sent_next {
-        if let Some(spend) = &submission.spend {
-            step.request_release(spend)?;
-        }
+        step.request_release(&submission)?;
         step.holder.record_send(step.transaction, &submission)?;
     }
     let first_session = (!matches!(phase, Phase::Unsent(_))).then(std::sync::Weak::new);

@@ -5,6 +5,7 @@ mod damage;
 mod handler;
 mod items;
 pub(crate) mod keys;
+pub(crate) mod request_ids;
 
 use homestate_core::{
     self as core,

@@ -26,8 +26,8 @@ const APPLIED_DOCUMENT: &str = "erasure/applied";
 /// Exists once the store of a removed device is erased. It has no `/`, so the spare has a copy.
 pub(super) const ERASED_DOCUMENT: &str = "is_store_erased";
 /// The documents about finished actions and writes. An unfinished action stays, so that its caller learns its status.
-const CONTENT_DOCUMENT_PREFIXES: [&str; 5] =
-    ["action/watch", "authorship/", "refused-watch/", "lost-submission/", "payload/"];
+const CONTENT_DOCUMENT_PREFIXES: [&str; 6] =
+    ["action/watch", "authorship/", "refused-watch/", "lost-submission/", "payload/", "request-id/"];
 
 fn read_horizon_versions(transaction: &mut StoreTransaction<'_>) -> Result<Vec<Version>> {
     Ok(transaction.get_item(HORIZON_KEY)?.get_version_ids())
@@ -65,6 +65,9 @@ impl Store {
             authorship::clear_origins(transaction, &erasures)?;
             clear_lost_keys(transaction, &erasures)?;
             let deleted_scopes = homestate_core::erasure::list_deleted_scopes(transaction)?;
+            for scope in &deleted_scopes {
+                crate::scopes::request_ids::record_scope_request_ids(transaction, scope.id)?;
+            }
             keys::retain_keys(transaction, |id| deleted_scopes.iter().all(|scope| scope.id != id))
         })?;
         self.write(|transaction| transaction.write_document(APPLIED_DOCUMENT, &versions))?;

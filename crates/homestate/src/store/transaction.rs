@@ -480,6 +480,10 @@ impl ItemView for StoreTransaction<'_> {
         Ok(load_items(self, rows)?)
     }
 
+    fn read_private_value(&mut self, key: &str) -> core::Result<Option<Vec<u8>>> {
+        Ok(crate::scopes::request_ids::read_entry(self, key)?)
+    }
+
     fn read_initial_policy(&mut self) -> core::Result<Option<Vec<u8>>> {
         Ok(self.read_document(crate::join::INITIAL_POLICY_DOCUMENT)?)
     }

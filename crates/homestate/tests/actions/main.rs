@@ -31,6 +31,7 @@ mod rechecks;
 mod removals;
 mod repeated_puts;
 mod reports;
+mod request_ids;
 mod restore_rules;
 mod restores;
 mod schedules;

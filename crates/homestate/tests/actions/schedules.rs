@@ -218,3 +218,14 @@ fn approval_does_not_await_a_submitter_whose_request_has_satisfied_fresh_from() 
     approvals::answer_action(&mut world, LAPTOP, "order", Verdict::Approved).unwrap();
     assert_committed(&get_logged_status(&mut world, "order"));
 }
+
+#[test]
+fn schedule_leaves_its_devices_transferred_share_alone() {
+    let mut world = World::create_with_shares([300, 300, 0]);
+    world.get_store(PHONE).transfer_share(BUDGET, get_device_id(LAPTOP), 200).unwrap();
+    (0..2).for_each(|_| world.sync_all());
+    let share = world.get_share(LAPTOP);
+    world.submit_and_sync(LAPTOP, schedule(&world, MONTH_MS, build_booking("trip", 900)));
+    world.sync_all();
+    assert_eq!(world.get_share(LAPTOP), share);
+}

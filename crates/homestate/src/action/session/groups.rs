@@ -77,8 +77,7 @@ impl ActionSession {
             entry.update_default_executor(step.transaction)?;
             if let Phase::Unsent(_) = entry.progress.phase {
                 self.first_sent.extend(self.connection_token.is_none().then(|| entry.submission.request_id.clone()));
-                has_released |=
-                    entry.submission.spend.as_ref().map_or(Ok(false), |spend| step.request_release(spend))?;
+                has_released |= step.request_release(&entry.submission)?;
             }
             step.holder.record_related_commit(step.transaction, &entry.submission.request_id)?;
             if entry.record_send(step.transaction, step.process.nonce)? {

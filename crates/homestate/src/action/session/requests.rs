@@ -217,12 +217,9 @@ impl ActionSession {
                 let lacks_handler =
                     !is_cancellation && (!step.can_submit(entry) || entry.get_held_group_id().is_some());
                 let may_commit = is_cancellation || is_submittable(step, entry);
-                if let (Phase::Unsent(_), Some(spend)) = (&entry.progress.phase, &entry.submission.spend)
-                    && may_commit
-                    && !is_held
-                {
+                if matches!(entry.progress.phase, Phase::Unsent(_)) && may_commit && !is_held {
                     // A recall of this share would wait behind the download.
-                    has_released |= step.request_release(spend)?;
+                    has_released |= step.request_release(&entry.submission)?;
                 }
                 let may_overtake = !self.ordered_ids.remove(&entry.submission.request_id)
                     && may_commit

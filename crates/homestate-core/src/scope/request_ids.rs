@@ -1,0 +1,72 @@
+//! Keeps a request id taken after the deletion of its scope.
+//!
+//! The stored form of a request id cannot be computed without its scope, so each submitter has an index from the hash of the
+//! caller's form. No other member receives it: a device has it in local documents, and the authority keeps that of the
+//! submitters without a store in private items. An entry is added at the submission, and for an action from before 0.5.0 or
+//! from before a restore at the deletion of its scope.
+
+use super::{Scope, ScopeId};
+use crate::{
+    DeviceId, Result,
+    erasure::{self, DeletedScope},
+    model::{ACTION_PREFIX, ActionId, action::compute_hash},
+    scope_id::NAME_MARKER,
+    system::{self, SystemKey},
+    view::ItemView,
+};
+
+const PAGE_SIZE: usize = 256;
+
+/// An entry that the index lacks.
+pub struct RequestIdEntry {
+    /// Of the authority's item. A device names its document after it.
+    pub key: String,
+    pub stored_id: ActionId,
+}
+
+impl RequestIdEntry {
+    /// Returns `None` if `stored_id` is of the default scope or of one whose key `view` lacks, or if the index has it.
+    pub fn find_missing(view: &mut dyn ItemView, stored_id: &ActionId) -> Result<Option<Self>> {
+        let Some(scope_id) = ScopeId::from_name(&stored_id.request_id) else { return Ok(None) };
+        let name = Scope::load(view, scope_id)?.and_then(|scope| scope.decode_name(&stored_id.request_id));
+        let Some(name) = name else { return Ok(None) };
+        let key = build_key(&ActionId::new(&name, stored_id.device))?;
+        Ok(read_entry(view, &key)?.is_none().then(|| Self { key, stored_id: stored_id.clone() }))
+    }
+
+    /// Returns the missing entries of the next page of the records of `scope_id` whose submitter `is_selected` accepts, and
+    /// advances `after_key`, which is `None` again after the last page.
+    pub fn list_missing(
+        view: &mut dyn ItemView,
+        scope_id: ScopeId,
+        after_key: &mut Option<String>,
+        is_selected: impl Fn(DeviceId) -> bool,
+    ) -> Result<Vec<Self>> {
+        let items =
+            view.list_items(&format!("{ACTION_PREFIX}{NAME_MARKER}{scope_id}"), after_key.as_deref(), PAGE_SIZE)?;
+        *after_key = items.get(PAGE_SIZE - 1).map(|item| item.key.clone());
+        let ids = items.iter().filter_map(|item| ActionId::parse_key(&item.key)).filter(|id| is_selected(id.device));
+        ids.filter_map(|id| Self::find_missing(view, &id).transpose()).collect()
+    }
+}
+
+fn build_key(id: &ActionId) -> Result<String> {
+    Ok(format!("{}{:032x}", SystemKey::RequestId.get_prefix(), u128::from_be_bytes(compute_hash(id)?)))
+}
+
+fn read_entry(view: &mut dyn ItemView, key: &str) -> Result<Option<ActionId>> {
+    match view.is_device() {
+        true => view.read_private_value(key)?.map(|value| system::decode_value(&value)).transpose(),
+        false => system::read_first_value(view, key),
+    }
+}
+
+/// Returns the stored form of the caller's `id`, if its submitter has used it in a scope that is now deleted.
+pub(super) fn find_deleted_id(view: &mut dyn ItemView, id: &ActionId) -> Result<Option<ActionId>> {
+    if erasure::get_horizon(view)? == 0 {
+        return Ok(None);
+    }
+    let Some(stored_id) = read_entry(view, &build_key(id)?)? else { return Ok(None) };
+    let Some(scope_id) = ScopeId::from_name(&stored_id.request_id) else { return Ok(None) };
+    Ok(DeletedScope::load(view, scope_id)?.map(|_| stored_id))
+}

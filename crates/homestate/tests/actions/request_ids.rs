@@ -1,0 +1,100 @@
+//! A request id names one action for ever, whatever becomes of its scope.
+
+use homestate::{DeviceId, action::Action};
+use homestate_core::{
+    self as core, contract, erasure,
+    request::{Request, Response},
+    scope::{self, ScopeRecord},
+};
+
+use crate::world::*;
+
+const PRIVATE_AUDIENCE: &[&str] = &["gisela", "cloud"];
+
+/// Creates the scope `gifts`, after deleting an earlier one.
+fn create_scope(world: &mut World, members: &[&str]) {
+    for record in scope::list_scopes(&mut world.log).unwrap() {
+        let request = Request::Erasure(erasure::Request::DeleteScope(record.id));
+        while world.send_as_operator(request.clone()).unwrap() != Response::Erasure(erasure::Response::Erased) {}
+        world.sync_all();
+    }
+    let members = Vec::from_iter(members.iter().map(|member| (*member).to_owned()));
+    let record = ScopeRecord::new(2 * world.get_head(), "gifts", &members).unwrap();
+    world.authority.set_key_seed([7; 32]);
+    world.send_as_operator(Request::Scope(scope::Request::Create(record))).unwrap();
+    world.sync_all();
+}
+
+fn build_scoped_action(request_id: &str, kind: &str) -> Action {
+    Action { scope: Some("gifts".into()), ..Action::new(request_id, kind) }
+}
+
+fn submit_as_service(world: &mut World, action: Action) -> core::Result<Response> {
+    let action = scope::Scopes::encode_action(&mut world.log, action, DeviceId::CLOUD, |_| false)?;
+    world.send_request(contract::Request::SubmitAction(action))
+}
+
+#[test]
+fn request_id_stays_taken_after_the_deletion_of_its_scope() {
+    for (members, is_summarized) in [(PRIVATE_AUDIENCE, false), (PRIVATE_AUDIENCE, true), (&["cloud"], true)] {
+        let mut world = World::create();
+        create_scope(&mut world, members);
+        let actions = [build_scoped_action("local", "timer"), build_scoped_action("gated", "book")];
+        let dependent = Action { depends_on: vec!["gated".into()], ..Action::new("pay", "book") };
+        for action in actions.iter().chain([&dependent]) {
+            assert_committed(&world.submit_and_sync(LAPTOP, action.clone()));
+            submit_as_service(&mut world, action.clone()).unwrap();
+        }
+        if is_summarized {
+            crate::summaries::summarize_records(&mut world);
+        }
+        create_scope(&mut world, members);
+        for action in actions.into_iter().flat_map(|action| [Action { scope: None, ..action.clone() }, action]) {
+            let device_error = world.get_store(LAPTOP).submit_action(action.clone()).unwrap_err().to_string();
+            for error in [device_error, submit_as_service(&mut world, action).unwrap_err().to_string()] {
+                assert!(error.contains("of a deleted scope, which has committed"), "{error}");
+            }
+        }
+        assert_committed(&world.get_store(LAPTOP).submit_action(dependent.clone()).unwrap());
+        submit_as_service(&mut world, dependent).unwrap();
+        assert_committed(&world.submit_and_sync(PHONE, build_scoped_action("gated", "book")));
+    }
+}
+
+#[test]
+fn restored_store_learns_its_request_ids_from_the_records_of_a_deleted_scope() {
+    let mut world = World::create();
+    create_scope(&mut world, PRIVATE_AUDIENCE);
+    let (backup, action) = (world.take_backup(LAPTOP), build_scoped_action("order", "book"));
+    world.submit_and_sync(LAPTOP, action.clone());
+    world.reopen_device(LAPTOP, Some(&backup));
+    create_scope(&mut world, PRIVATE_AUDIENCE);
+    assert!(world.get_store(LAPTOP).submit_action(action).is_err());
+}
+
+#[test]
+fn error_of_a_reused_request_id_advises_a_new_one_only_after_a_refusal() {
+    let mut world = World::create();
+    world.submit_and_sync(LAPTOP, Action::new("committed", "book"));
+    world.submit_and_sync(LAPTOP, build_booking("refused", 1));
+    world.submit(LAPTOP, Action::new("held", "book"));
+    for (request_id, expected) in
+        [("committed", "has committed"), ("refused", "was refused"), ("held", "may have taken effect")]
+    {
+        let error = world.get_store(LAPTOP).submit_action(Action::new(request_id, "ride")).unwrap_err().to_string();
+        assert!(error.contains(expected) && error.contains("new request_id") == (request_id == "refused"), "{error}");
+    }
+}
+
+#[test]
+fn deletion_of_a_scope_indexes_the_request_ids_that_a_cloud_restore_has_lost() {
+    let mut world = World::create();
+    create_scope(&mut world, &["cloud"]);
+    let (backup, action) = (world.log.clone(), build_scoped_action("order", "book"));
+    submit_as_service(&mut world, action.clone()).unwrap();
+    world.sync_all();
+    world.restore_snapshot(backup);
+    (0..3).for_each(|_| world.sync_all());
+    create_scope(&mut world, &["cloud"]);
+    assert!(submit_as_service(&mut world, action).unwrap_err().to_string().contains("of a deleted scope"));
+}

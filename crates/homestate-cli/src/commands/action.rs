@@ -176,7 +176,7 @@ pub async fn run_command(command: ActionCommand, directory: &DirectoryArgs, is_j
             target.call(ReportOutcome { request_id: name.resolve(&target).await?, report, overwrite: false }).await?
         }
         ActionCommand::Refund { name, refund_id, amount } => {
-            let target = open_target()?;
+            let target = Target::open_as_approver(directory)?;
             target.call(RefundAction { request_id: name.resolve(&target).await?, refund_id, amount }).await?
         }
         ActionCommand::List(arguments) => return list_actions(directory, arguments, is_json).await,

@@ -146,18 +146,26 @@ impl HouseholdBackend {
         Ok(GroupStatus::new(group_id, self.read_view(read_statuses).await?))
     }
 
+    /// The gate does not know the token's `scopes`, so a page ends with the last approval that the caller may read.
     async fn list_approvals(&self, request: ListApprovals) -> Result<ApprovalList> {
-        match self.send_to_gate(contract::Request::ListApprovals { after: request.parse_page()? }).await? {
-            contract::Response::Approvals { approvals, has_more } => {
-                let next =
-                    approvals.last().filter(|_| has_more).map(|last| ActionId::new(&last.request_id, last.device));
-                let scopes = self.load_scopes().await?;
-                Ok(ApprovalList::new(
-                    approvals.into_iter().filter_map(|approval| scopes.decode_approval(approval)).collect(),
-                    next,
-                ))
+        let mut after = request.parse_page()?;
+        loop {
+            let (approvals, has_more) =
+                match self.send_to_gate(contract::Request::ListApprovals { after: after.take() }).await? {
+                    contract::Response::Approvals { approvals, has_more } => (approvals, has_more),
+                    other => return Err(NodeError::from_unexpected(request::Response::Contract(other)).into()),
+                };
+            let (scopes, mut readable, mut next) = (self.load_scopes().await?, Vec::new(), None);
+            for approval in approvals {
+                after = Some(ActionId::new(&approval.request_id, approval.device));
+                if let Some(approval) = scopes.decode_approval(approval) {
+                    readable.push(approval);
+                    next.clone_from(&after);
+                }
             }
-            other => Err(NodeError::from_unexpected(request::Response::Contract(other)).into()),
+            if !has_more || !readable.is_empty() {
+                return Ok(ApprovalList::new(readable, next.filter(|_| has_more)));
+            }
         }
     }
 

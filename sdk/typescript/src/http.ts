@@ -13,7 +13,6 @@ const IDEMPOTENT_OPERATIONS = new Set([
   "action/cancel",
   "action/explain",
   "action/refund",
-  "action/report",
   "action/submit",
   "action/submit-group",
   "effect/finish",

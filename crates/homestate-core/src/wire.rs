@@ -41,7 +41,7 @@ use crate::{
 };
 
 /// The only version that this release speaks. Any change to a message changes it.
-pub const PROTOCOL_VERSION: u16 = 3;
+pub const PROTOCOL_VERSION: u16 = 4;
 /// A node that keeps a session waiting sends [`Message::build_keepalive`] this often.
 pub const KEEPALIVE_INTERVAL_MS: u64 = 1_000;
 /// The longest time between two of [`Message::Heartbeat`] on an idle connection.

@@ -97,7 +97,7 @@ async fn a_peer_with_another_protocol_version_is_a_clear_refusal_that_changes_no
     for (version, expected_message) in [
         (
             PROTOCOL_VERSION - 1,
-            "version 3 of the Sync protocol, and the remote endpoint version 2; upgrade the older one",
+            "version 4 of the Sync protocol, and the remote endpoint version 3; upgrade the older one",
         ),
         (PROTOCOL_VERSION + 1, "no protocol version in common; upgrade the older one"),
     ] {

@@ -298,7 +298,7 @@ fn device_of_an_earlier_release_is_refused_and_uploads_after_its_upgrade() {
         let result = fixture.runtime.block_on(session::connect_with_version(&fixture, &credentials, protocol_version));
         assert!(matches!(result, Err(homestate_net::Error::ProtocolMismatch)), "{result:?}");
         let log_path = fixture.cluster.get_directory().get_node_directory(1).join("node.log");
-        let expected = format!("version 3 of the Sync protocol, and the remote endpoint version {protocol_version}");
+        let expected = format!("version 4 of the Sync protocol, and the remote endpoint version {protocol_version}");
         wait_until("the node names both versions", || fs::read_to_string(&log_path).unwrap().contains(&expected));
         let reader = join_new_device(&fixture);
         assert_eq!(reader.call(&["get", "unsynced"])["versions"], json!([]));

@@ -1,0 +1,46 @@
+# What a write supersedes
+
+**Problem.** A write without a token superseded the item's current version. [Separate checks](unread-overwrites.md), in other
+transactions and with their own memory, decided beforehand whether that was allowed. Testers found 16 paths that a check missed, and
+each lost a confirmed write.
+
+**Design.** `contract/write_basis.rs` computes every basis, in the transaction that saves the write or first stores the action. It names
+only what the caller was given, wrote, or asked to overwrite. The 409 follows from that result. The checks of the API and of the cloud
+service are deleted, with the table of 16,384 writes. A path that forgets its options gets a conflict.
+
+A replica answers one question for it: which versions has this caller read or written? The cloud knows only a submitter's own. A store
+has one rule for each identity, in `store/caller/basis.rs`.
+
+## The commands
+
+| Option | Result |
+|---|---|
+| Refuse another device's version without `--overwrite`, as HTTP does | Not built. It breaks every script that puts a key of another device, even directly after `get` |
+| The rule of a handle, where a write counts as a read | Not built. Two devices that take turns with `put` would conflict |
+| Overwrite, except for versions that have arrived since a command showed the key | Chosen. Only a script that once showed a key, and later puts it over an unshown version, changes |
+
+| Where the reads are | Result |
+|---|---|
+| The store's database | Not built. A `get` would wait for an import, and fail on a full disk or a damaged store |
+| A file of their own, synced | Built and undone: a `get` went from 0 disk syncs to 4 |
+| The same, unsynced, with checksums | Chosen. A power loss can drop the last reads. A damaged file counts as a read that saw nothing |
+
+The file has one row for each key or prefix that a command has shown, and evicts none. An eviction would make a command's old put
+conflict with its next one.
+
+## The SDKs
+
+A `DaemonClient` could have been a named caller. But a named caller's read counts for its later writes, so one task's `watch` would let
+another task overwrite, where 0.4.0 answered 409. Short-lived clients would also evict the daemon's 64 callers. So it is a session: the
+store knows its writes, and no read. For the same reason a binding's reads only narrow what its operations supersede.
+
+## Not fixed
+
+- A held action that commits after its caller's later write conflicts with it (K16). So do `writes_on_success` after a later put, and
+  a report's `writes` with the `writes_on_success` of the same key.
+- During a restore hold, a write ahead of the download of its caller's action [stays in conflict](write-before-the-download.md) (K27).
+  For an anonymous client that conflict is now the rule.
+- A plain put with a newer replica's token contests a commit that its reader had and its device lacked.
+
+K26, two equal versions after two reports of success, did not reproduce on 0.4.0: `contract/repetition.rs` retires one.
+`two_reports_of_success_leave_one_version` passes there too. I had built a second mechanism before I ran that test, and deleted it.

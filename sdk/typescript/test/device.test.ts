@@ -128,6 +128,21 @@ for (const [name, setUp] of setups) {
       assert.equal(getText(await laptop.get("seat")), "both");
     });
 
+    test("a client supersedes its own writes, and with overwrite another writer's", async (context) => {
+      const { laptop, phone } = await setUp(context);
+      await laptop.put("trip", "planned");
+      await laptop.submitAction({ request_id: "book", kind: "book", writes: [{ key: "trip", value: "booked" }] });
+      await laptop.put("trip", "finished");
+      assert.equal(getText(await laptop.get("trip")), "finished");
+      await laptop.sync();
+      await phone.sync();
+      await phone.put("trip", "reviewed", { overwrite: true });
+      await phone.sync();
+      await laptop.sync();
+      await laptop.put("trip", "archived", { overwrite: true });
+      assert.equal(getText(await laptop.get("trip")), "archived");
+    });
+
     test("a plan declares every page and each hit", async (context) => {
       const { laptop, phone } = await setUp(context);
       await laptop.write(Array.from({ length: 2500 }, (_, index) => ({ key: `rule/${index}`, value: "any" })));
@@ -381,4 +396,27 @@ test("a leaf imports, suspends and syncs in the background", async () => {
   await watch.setBackgroundSync(true);
   const cloud = cluster.buildClient().openHousehold(household);
   await waitUntil(async () => getText(await cloud.get("rule/seat")) === "aisle");
+});
+
+test("two clients of a daemon are two writers", async (context) => {
+  const { laptop, directory } = await joinHousehold();
+  await laptop.close();
+  await startDaemon(context, directory);
+  const [first, second] = [await DaemonClient.connect(directory), await DaemonClient.connect(directory)];
+  await first.put("seat", "aisle");
+  await assert.rejects(second.put("seat", "window"), { code: "conflict" });
+  assert.equal(getText(await second.get("seat")), "aisle");
+});
+
+test("an import supersedes another writer's version only with overwrite", async () => {
+  const { laptop, phone, directory } = await joinHousehold();
+  await phone.put("seat", "aisle");
+  await phone.sync();
+  await laptop.sync();
+  const path = `${directory}.jsonl`;
+  writeFileSync(path, JSON.stringify({ key: "seat", value: "window" }));
+  await assert.rejects(laptop.importFile(path), { code: "conflict" });
+  assert.equal(getText(await laptop.get("seat")), "aisle");
+  await laptop.importFile(path, { overwrite: true });
+  assert.equal(getText(await laptop.get("seat")), "window");
 });

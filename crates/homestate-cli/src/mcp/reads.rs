@@ -4,12 +4,15 @@
 //! or when everything that changed under it is what the model itself wrote. The reads of a deleted scope end once the
 //! model has been told.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 
 use anyhow::{Result, bail};
-use homestate_api::{Action, ActionState, ActionStatus, Changes, ErrorCode, GetActionStatus, Item, MAX_PAGE_ITEMS};
+use homestate_api::{
+    Action, ActionState, ActionStatus, Changes, ErrorCode, GetActionStatus, Item, MAX_PAGE_ITEMS, Outcome, encode_value,
+};
 use homestate_core::{
     Knowledge, Version,
+    contract::ActionWrite,
     scope::ScopeId,
     token::{Coverage, Read, ReadPoint, ReadToken, Selector, is_under_prefix},
 };
@@ -17,6 +20,9 @@ use serde_json::Value;
 
 use super::scopes::{NameTable, ScopedName};
 use crate::target::Target;
+
+/// Each costs a request in every write and action. The `writes_on_success` of an older action make the model's reads stale.
+const MAX_UNREPORTED_ACTIONS: usize = 32;
 
 /// The key and the version of a write of the model.
 pub type OwnWrite = (String, Version);
@@ -32,6 +38,8 @@ pub struct ReadLog {
     item_tokens: HashMap<String, ReadToken>,
     /// By request id, the keys of the model's actions whose writes may still appear.
     expected_writes: HashMap<String, Vec<String>>,
+    /// The request ids and the `writes_on_success` of the model's actions that may still succeed, oldest first.
+    success_writes: VecDeque<(String, Vec<ActionWrite>)>,
     /// The model's writes that a page which is not recorded yet may lack, oldest first.
     recent_writes: Vec<OwnWrite>,
     /// The writes to absorb again, because that failed or an older page has replaced their tokens.
@@ -184,6 +192,44 @@ impl ReadLog {
         }
     }
 
+    /// As [`Self::expect_action_writes`], for its `writes_on_success`, whose keys are in their stored form.
+    pub fn expect_success_writes(&mut self, status: &ActionStatus, writes: Vec<ActionWrite>) {
+        if !writes.is_empty() && self.success_writes.iter().all(|(request_id, _)| *request_id != status.request_id) {
+            self.success_writes.push_back((status.request_id.clone(), writes));
+            self.success_writes.drain(..self.success_writes.len().saturating_sub(MAX_UNREPORTED_ACTIONS));
+        }
+    }
+
+    /// Returns the applied `writes_on_success`, and the request ids that need no further check. A status does not name their
+    /// versions, so they are the submitter's versions that have the model's value.
+    async fn find_success_writes(&self, target: &Target) -> Result<(Vec<OwnWrite>, Vec<String>)> {
+        let (mut own_writes, mut finished_ids) = (Vec::new(), Vec::new());
+        for (request_id, writes) in &self.success_writes {
+            let status = match target.call(GetActionStatus { request_id: request_id.clone() }).await {
+                Err(error) if error.code == ErrorCode::NotFound => continue,
+                result => result?,
+            };
+            let earlier_count = own_writes.len();
+            for ActionWrite { key, value } in writes.iter().filter(|_| status.outcome == Some(Outcome::Succeeded)) {
+                let item = self.names.get_item(target, key).await?;
+                let own_version = match value.as_deref().map(encode_value) {
+                    None => get_versions(&item.token).first().copied().filter(|_| item.versions.is_empty()),
+                    Some((text, base64)) => {
+                        let mut versions = item.versions.iter().filter(|version| version.device == status.device);
+                        versions
+                            .find(|version| version.value == text && version.value_base64 == base64)
+                            .map(|own| own.version)
+                    }
+                };
+                own_writes.extend(own_version.map(|version| (key.clone(), version)));
+            }
+            if own_writes.len() > earlier_count || status.state == ActionState::Refused {
+                finished_ids.push(request_id.clone());
+            }
+        }
+        Ok((own_writes, finished_ids))
+    }
+
     /// As [`Self::absorb_own_writes`], for the writes of the model's actions that have appeared since the last call,
     /// and for those of [`Self::replay_writes`].
     pub async fn absorb_action_writes(&mut self, target: &Target) -> Result<()> {
@@ -208,9 +254,12 @@ impl ReadLog {
                 finished_ids.push(request_id.clone());
             }
         }
+        let (success_writes, settled_ids) = self.find_success_writes(target).await?;
+        writes.extend(success_writes);
         self.renew_reads(target, &[&self.replayed_writes[..], &writes].concat()).await?;
         self.replayed_writes.clear();
         self.recent_writes.extend(writes);
+        self.success_writes.retain(|(request_id, _)| !settled_ids.contains(request_id));
         finished_ids.iter().for_each(|request_id| _ = self.expected_writes.remove(request_id));
         Ok(())
     }

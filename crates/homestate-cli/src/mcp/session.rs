@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use homestate_api::*;
 use homestate_core::{
-    contract::Executor,
+    contract::{ActionWrite, Executor},
     delegation::Delegation,
     token::{Coverage, ReadToken},
 };
@@ -89,13 +89,20 @@ struct Attachment {
 struct SubmittedAction {
     request_id: String,
     written_keys: Vec<String>,
+    /// With stored keys.
+    success_writes: Vec<ActionWrite>,
     attachment: Attachment,
 }
 
 impl SubmittedAction {
     fn new(action: &Action, attachment: Attachment, reads: &ReadLog) -> Self {
-        let written_keys = reads.iter_written_keys(action).take(action.writes.len()).collect();
-        Self { request_id: action.request_id.clone(), written_keys, attachment }
+        let mut keys = reads.iter_written_keys(action);
+        let written_keys = keys.by_ref().take(action.writes.len()).collect();
+        let success_writes = keys
+            .zip(&action.writes_on_success)
+            .map(|(key, write)| ActionWrite { key, value: write.value.clone() })
+            .collect();
+        Self { request_id: action.request_id.clone(), written_keys, success_writes, attachment }
     }
 }
 
@@ -372,9 +379,12 @@ impl Session {
                 _ => return Err(error),
             },
         };
-        for (SubmittedAction { request_id, written_keys, attachment }, status) in submitted.into_iter().zip(&statuses) {
+        for (SubmittedAction { request_id, written_keys, success_writes, attachment }, status) in
+            submitted.into_iter().zip(&statuses)
+        {
             self.attachments.insert(request_id, Attachment { is_unconfirmed: false, ..attachment });
             self.reads.expect_action_writes(status, written_keys);
+            self.reads.expect_success_writes(status, success_writes);
         }
         // The actions are saved. The next write or action repeats this step, and fails with it.
         let _ = self.reads.absorb_action_writes(target).await;

@@ -114,3 +114,21 @@ fn a_held_action_of_a_model_is_no_read_of_its_key() {
     let error = agent.call_tool("submit_action", build_action("second", "seat"));
     assert_eq!((&error["code"], &error["item"]["versions"][0]["value"]), (&json!("conflict"), &json!("unseen")));
 }
+
+#[test]
+fn a_success_write_of_a_model_renews_its_reads() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    ["trip/flight", "trip/todo"].iter().for_each(|key| _ = laptop.call(&["put", key, "planned"]));
+    let agent = Agent::connect(&laptop);
+    agent.call_tool("recall", json!({ "prefix": "trip/" }));
+    let writes = json!([{ "key": "trip/flight", "value": "booked" }, { "key": "trip/todo", "value": null }]);
+    let flight = json!({ "request_id": "flight", "kind": "book", "writes_on_success": writes });
+    assert_eq!(agent.call_tool("submit_action", flight)["outcome"], "succeeded");
+    assert_eq!(
+        agent.call_tool("submit_action", json!({ "request_id": "hotel", "kind": "book" }))["state"],
+        "committed"
+    );
+    agent.call_tool("remember", json!({ "key": "trip/flight", "value": "checked in" }));
+    assert_eq!(laptop.get_values("trip/flight"), ["checked in"]);
+}

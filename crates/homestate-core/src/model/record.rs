@@ -176,9 +176,7 @@ impl ActionRecord {
         let all_writes = commit.writes.iter().chain(&self.details.earlier_writes.0);
         let mut versions = Vec::from_iter(all_writes.flat_map(|(last, count)| last.list_through(*count)));
         if commit.outcome == Some(Outcome::Succeeded) {
-            versions.extend(
-                super::WriteId::for_success(&id.request_id).find_versions(view, id.device)?.unwrap_or_default(),
-            );
+            versions.extend(super::WriteId::for_success(&id.request_id).list_all_versions(view, id.device)?);
         }
         Ok(versions)
     }

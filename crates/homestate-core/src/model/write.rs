@@ -118,6 +118,16 @@ impl WriteId {
         Ok(self.find_receipt(view, device)?.map(|receipt| receipt.versions))
     }
 
+    /// Returns the versions of every copy of this transaction. If two replicas have saved it, either copy may be the live one.
+    pub(crate) fn list_all_versions(&self, view: &mut dyn ItemView, device: DeviceId) -> Result<Vec<Version>> {
+        let item = view.get_item(&self.build_receipt_key(device)?)?;
+        if !item.is_conflict() {
+            return Ok(self.find_versions(view, device)?.unwrap_or_default());
+        }
+        let receipts = item.iter_values().map(|value| Ok(system::decode_value::<Receipt>(value)?.versions));
+        Ok(receipts.collect::<Result<Vec<_>>>()?.concat())
+    }
+
     pub(crate) fn build_receipt_key(&self, device: DeviceId) -> Result<String> {
         build_receipt_key(&ActionId::new(&self.request_id, device))
     }

@@ -64,6 +64,8 @@ fn two_reports_of_success_leave_one_version() {
         later_value.into_iter().for_each(|value| _ = world.get_store(LAPTOP).put(KEY, value).unwrap());
         world.sync(PHONE);
         assert_eq!(get_sorted_values(&mut world), [later_value.unwrap_or("booked")]);
+        world.get_store(LAPTOP).put(KEY, "finished").unwrap();
+        assert_eq!(count_versions(&mut world), [1; 3]);
     }
 }
 

@@ -10,6 +10,8 @@
 
 **Siblings.** Open: a peer that learns of the enrollment from a third device, and still has not reached the cloud, sends the value.
 
+Also open: a device that has synchronized before the cloud gets the put later receives it with the log, as every enrolled device does.
+
 **Test.** `a_new_device_with_the_clouds_log_still_gets_no_deleted_value`.
 
 **Cost.** The refusal lasts longer. The value cannot be omitted, because the delete may prove unauthorized (K150).

@@ -10,4 +10,6 @@
 
 **Siblings.** Devices and the cloud share it. A search index is still rebuilt after any erasure, and the record causes `household.changed`.
 
+A device of 0.4.0 still resets all feeds: the erasure adds a version of the retirements' key that only those count.
+
 **Test.** `only_the_feeds_of_an_erased_prefix_or_a_recreated_scope_are_reset`.

@@ -27,7 +27,7 @@ pub const DAMAGED_REPORT_KEY: &str = SystemKey::DamagedReport.get_key();
 /// Holds the position of the last reupload's end. A receiver behind it gets a staged catch-up,
 /// because it may hold superseded writes that the log counts as seen but never got back.
 pub const REPAIR_HORIZON_KEY: &str = SystemKey::RepairHorizon.get_key();
-/// Written with each retirement, other than an erasure's, that may change a user item's values. Only its position matters.
+/// Written with each retirement that may change a user item's values. It is `false` for an erasure, whose record says more.
 pub const RETIREMENT_KEY: &str = SystemKey::Retirement.get_key();
 /// Holds the progress of a running reupload. Format version 1 chose the key.
 pub const REUPLOAD_KEY: &str = SystemKey::Reupload.get_key();
@@ -154,9 +154,23 @@ pub fn get_purge_horizon(view: &mut (impl ItemView + ?Sized)) -> Result<Position
     Ok(read_value(view, PURGE_HORIZON_KEY, Position::max)?.unwrap_or(0))
 }
 
+fn is_erasure_retirement(live: &crate::item::LiveVersion) -> bool {
+    live.value.as_ref().is_some_and(|value| decode_value(value) == Ok(false))
+}
+
+/// Resets every change feed of a device of release 0.4.0, which does not compare their prefixes with the erasure's record.
+/// The version of the last other retirement stays beside this one.
+pub fn record_erasure_retirement(transaction: &mut (impl Transaction + ?Sized)) -> Result<()> {
+    let versions = transaction.get_item(RETIREMENT_KEY)?.versions;
+    let supersedes = versions.iter().filter(|live| is_erasure_retirement(live)).map(|live| live.version).collect();
+    let (key, basis) = (RETIREMENT_KEY.to_owned(), CausalContext { supersedes, read_position: 0 });
+    transaction.write(PreparedWrite { key, value: Some(encode_value(&false)?), basis }).map(drop)
+}
+
 /// Returns the position from which on every change of a user item, other than an erasure, is a put or a delete in the log.
 fn get_change_horizon(view: &mut (impl ItemView + ?Sized)) -> Result<Position> {
-    let retirements = view.get_item(RETIREMENT_KEY)?.versions.into_iter().filter_map(|live| live.position);
+    let versions = view.get_item(RETIREMENT_KEY)?.versions;
+    let retirements = versions.iter().filter(|live| !is_erasure_retirement(live)).filter_map(|live| live.position);
     Ok(retirements.fold(get_purge_horizon(view)?, Position::max))
 }
 

@@ -132,6 +132,14 @@ fn rounds_that_are_full_after_one_step_violate_no_promise() {
 }
 
 #[test]
+fn paced_erasures_in_full_rounds_with_leaves_and_a_lagging_archive_violate_no_promise() {
+    let kinds = Some(vec![Kind::Erasure, Kind::Scopes, Kind::Leaves, Kind::CloudRestore]);
+    let summary = run_seeds(0, 20, 2, &Options { kinds, max_round_bytes: Some(NonZeroU64::MIN), ..Options::default() });
+    assert_eq!((summary.seed_count, summary.violation_count), (20, 0), "{:#?}", summary.failures);
+    assert!(summary.counts.get("leaf.subscription") > Some(&0), "{:#?}", summary.counts);
+}
+
+#[test]
 fn batches_of_one_transaction_violate_no_promise_and_keep_entries_small() {
     let build_options = |max_entry_bytes| Options {
         max_round_bytes: Some(NonZeroU64::MIN),

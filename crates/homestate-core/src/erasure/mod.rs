@@ -98,5 +98,6 @@ pub fn read_salt(view: &mut (impl ItemView + ?Sized)) -> Result<Option<u64>> {
 /// Moves the horizon to the end of the log. The household's first erasure takes `default_salt`.
 pub fn raise_horizon(transaction: &mut (impl Transaction + ?Sized), default_salt: u64) -> Result<()> {
     let salt = read_salt(transaction)?.unwrap_or(default_salt);
+    system::record_erasure_retirement(transaction)?;
     system::write_value(transaction, HORIZON_KEY, &salt)
 }

@@ -33,8 +33,8 @@ use crate::{Error, Result};
 /// Bounds the memory of buffered updates to about 3 MB.
 const MAX_BUFFERED_UPDATES: usize = 16_384;
 
-/// Stands for the `read_position` of a pending put whose writer had not seen an erasure of its key.
-const MISSED_ERASURE_POSITION: Position = Position::MAX;
+/// Stands for the `read_position` of a pending put that gets a marker whatever the purge horizon.
+const FLAGGED_READ_POSITION: Position = Position::MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Location {
@@ -89,7 +89,7 @@ impl IndexRow {
     pub fn needs_delete_marker(&self, state: &State) -> bool {
         let mut puts = self.entries.iter().filter(|entry| entry.value_bytes.is_some()).map(|entry| entry.location);
         puts.clone()
-            .any(|put| matches!(put, Location::Pending { read_position } if read_position < state.purge_horizon || read_position == MISSED_ERASURE_POSITION))
+            .any(|put| matches!(put, Location::Pending { read_position } if read_position < state.purge_horizon || read_position == FLAGGED_READ_POSITION))
             && !puts.any(
                 |put| matches!(put, Location::Log { position, is_shadowed: true } if position <= state.head.position),
             )
@@ -125,9 +125,13 @@ impl IndexRow {
                 self.entries.retain(|entry| !is_superseded(entry) || entry.get_position() <= Some(head));
                 Location::Log { position, is_shadowed: false }
             }
-            Placement::MissedErasure => {
+            Placement::Restored(restored) => {
+                self.entries.retain(|entry| entry.version != restored.version);
+                return self.entries.push(restored);
+            }
+            Placement::MissedErasure | Placement::NeedsMarker => {
                 let entries = self.entries.iter_mut().filter(|entry| entry.version == update.version);
-                let location = Location::Pending { read_position: MISSED_ERASURE_POSITION };
+                let location = Location::Pending { read_position: FLAGGED_READ_POSITION };
                 return entries
                     .filter(|entry| entry.get_position().is_none())
                     .for_each(|entry| entry.location = location);
@@ -153,6 +157,10 @@ pub(super) enum Placement {
     Reapplied,
     /// The writer of this pending put had not seen an erasure of its key.
     MissedErasure,
+    /// This pending put is forbidden, and supersedes nothing that could stay beside it.
+    NeedsMarker,
+    /// The pending write is forbidden, so this entry stays as it was before.
+    Restored(IndexEntry),
     Log {
         position: Position,
         was_pending: bool,

@@ -25,6 +25,7 @@ mod database;
 mod documents;
 mod erasure;
 mod files;
+mod forbidden_writes;
 mod history;
 mod hot_records;
 mod index;

@@ -24,6 +24,7 @@ use super::{
     StoreTransaction,
     catch_up_start::record_catch_up_start,
     chunk::ChunkWriter,
+    forbidden_writes::WriterCheck,
     history,
     index::{self, IndexRow, KeyRange, Location, Placement, RowFilter, RowWriter},
     kept_writes::keep_late_writes,
@@ -155,9 +156,10 @@ impl Replica for StoreTransaction<'_> {
                 seen.insert(Version { actor: range.actor, sequence: this.get_highest_sequence(range.actor)? });
             }
             let (mut unterminated_id, mut elided_puts) = (None, ElidedPuts::new());
+            let mut writers = WriterCheck::default();
             batch.visit_writes(|Entry { header, .. }, value| {
                 if !seen.contains(header.version) {
-                    let id = this.add_pending_write(&header, value)?;
+                    let id = writers.add_relayed_write(this, &header, value)?;
                     unterminated_id = (!header.ends_transaction).then_some(id);
                     if header.operation == Operation::Retire {
                         elided_puts.entry(header.version.actor).or_insert(header.version.sequence);
@@ -471,8 +473,11 @@ pub(super) fn rewrite_keyed_index(
 pub(super) fn reapply_pending_writes(transaction: &mut StoreTransaction<'_>) -> Result<()> {
     transaction.state.purge_horizon = system::get_purge_horizon(transaction)?;
     transaction.erasures = None;
-    let unpositioned = transaction.state.unpositioned.clone();
+    let (unpositioned, mut writers) = (transaction.state.unpositioned.clone(), WriterCheck::default());
     pending::scan_writes(transaction.connection, &unpositioned, &VersionVector::default(), |header, _| {
+        if writers.is_forbidden(transaction, &header)? {
+            return Ok(ControlFlow::Continue(()));
+        }
         transaction.update_index(&header, 0, Placement::Reapplied).map(ControlFlow::Continue)
     })
 }

@@ -186,3 +186,34 @@ fn a_put_is_flagged_beside_an_erasure_from_a_peer_and_stays_so() {
         assert_eq!(list_conflicts(&world, index), ["rule/new", "rule/record"]);
     }
 }
+
+#[test]
+fn a_peers_write_that_the_policy_forbids_is_a_conflict() {
+    let mut world = World::create();
+    ["rule/replaced", "rule/deleted"].into_iter().for_each(|key| _ = put(&world, LAPTOP, key, "owner"));
+    (0..2).for_each(|_| world.sync_all());
+    put(&world, LAPTOP, "rule/pending", "owner");
+    world.sync_peers(LAPTOP, WATCH);
+    let policy = serde_json::from_str(r#"{"kinds": {"*": {}}, "writers": {"rule/": {"roles": ["owner"]}}}"#).unwrap();
+    world.send_request(contract::Request::SetPolicy(policy)).unwrap();
+    world.sync(PHONE);
+    ["rule/replaced", "rule/pending", "rule/new", "note"]
+        .into_iter()
+        .for_each(|key| _ = put(&world, WATCH, key, "child"));
+    world.get_store(WATCH).get("rule/deleted").unwrap();
+    world.get_store(WATCH).delete("rule/deleted").unwrap();
+    world.sync_peers(PHONE, WATCH);
+    for _ in 0..2 {
+        for (key, values, is_conflict) in [
+            ("rule/replaced", &["child", "owner"][..], true),
+            ("rule/pending", &["child", "owner"], true),
+            ("rule/deleted", &["owner"], true),
+            ("rule/new", &["child"], true),
+            ("note", &["child"], false),
+        ] {
+            assert_eq!(read_values(&world, PHONE, key), values, "{key}");
+            assert_eq!(world.get_store(PHONE).get(key).unwrap().item.is_conflict(), is_conflict, "{key}");
+        }
+        world.sync(PHONE);
+    }
+}

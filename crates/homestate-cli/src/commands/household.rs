@@ -8,8 +8,8 @@ use std::{
 use anyhow::{Result, ensure};
 use homestate_core::{DeviceId, HouseholdId, Role, contract::Policy};
 use homestate_server::admin::{
-    AdminError, CreateHousehold, CreateInvite, Done, HouseholdCreated, HouseholdPage, HouseholdReport, InviteCreated,
-    ListHouseholds, Method, QuotaUsage, SetQuota,
+    AdminError, CreateHousehold, CreateInvite, Done, HouseholdCreated, HouseholdPage, HouseholdReport, ListHouseholds,
+    Method, QuotaUsage, SetQuota,
 };
 use serde::de::DeserializeOwned;
 
@@ -137,7 +137,7 @@ pub fn run_command(command: Command) -> Result<Output> {
             }
             Command::Invite { target, member, role, expires_in } => {
                 let request = CreateInvite { member, role, expires_in_s: expires_in };
-                let created: InviteCreated = target.call(Method::POST, "/invites", &request).await?;
+                let created = target.cluster.build_client()?.request_invite(target.household, &request).await?;
                 Ok(Output::new(&created, &created.invite))
             }
             Command::List { cluster, limit, page } => {

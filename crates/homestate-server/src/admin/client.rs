@@ -24,7 +24,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     COMMAND_HEADER, ClusterConfiguration, SIGNATURE_HEADER, build_signed_message, change_tags::INITIAL_TAG,
-    command::generate_command_header, types::*,
+    command::generate_command_header, provisioning::IDEMPOTENCY_HEADER, types::*,
 };
 use crate::{NodeId, test_controls::TestControls};
 
@@ -76,6 +76,8 @@ pub struct AdminClient {
     has_adaptive_timeout: bool,
     /// The value of [`COMMAND_HEADER`].
     command: Option<String>,
+    /// The value of [`IDEMPOTENCY_HEADER`].
+    idempotency_key: Option<String>,
 }
 
 impl AdminClient {
@@ -99,6 +101,7 @@ impl AdminClient {
             retry_timeout: Duration::from_secs(20),
             has_adaptive_timeout: false,
             command: None,
+            idempotency_key: None,
         })
     }
 
@@ -253,8 +256,13 @@ impl AdminClient {
 
     pub async fn create_invite(&self, household: HouseholdId, member: &str, role: Role) -> Result<String> {
         let request = CreateInvite { member: member.to_owned(), role, expires_in_s: None };
-        let path = format!("/v1/admin/households/{household}/invites");
-        Ok(self.call::<InviteCreated>(Method::POST, &path, &request).await?.invite)
+        Ok(self.request_invite(household, &request).await?.invite)
+    }
+
+    /// Creates one invite, however often the request is repeated.
+    pub async fn request_invite(&self, household: HouseholdId, request: &CreateInvite) -> Result<InviteCreated> {
+        let client = Self { idempotency_key: Some(crate::credentials::generate_token()), ..self.clone() };
+        client.call(Method::POST, &format!("/v1/admin/households/{household}/invites"), request).await
     }
 
     pub async fn get_node_status(&self, node: NodeId) -> Result<NodeStatus> {
@@ -368,10 +376,10 @@ impl AdminClient {
 
     /// `limit` bounds each silence, so a response that makes progress may take longer.
     async fn send(&self, address: &str, method: Method, path: &str, body: Bytes, limit: Duration) -> Result<Bytes> {
-        let request = self
-            .command
-            .iter()
-            .fold(Request::builder(), |builder, value| builder.header(COMMAND_HEADER, value))
+        let request = [(COMMAND_HEADER, &self.command), (IDEMPOTENCY_HEADER, &self.idempotency_key)]
+            .into_iter()
+            .filter_map(|(name, value)| Some((name, value.as_ref()?)))
+            .fold(Request::builder(), |builder, (name, value)| builder.header(name, value))
             .method(method)
             .uri(format!("{}://{address}{path}", self.scheme))
             .header(header::AUTHORIZATION, &*self.authorization)

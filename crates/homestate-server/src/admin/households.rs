@@ -120,28 +120,35 @@ pub async fn create_invite(
     headers: HeaderMap,
     JsonBody(body): JsonBody<CreateInvite>,
 ) -> NodeResult<Json<InviteCreated>> {
-    let first_secret = super::provisioning::derive_invite_secret(&headers, household);
-    issue_invite(&node, household, Principal::for_cloud(Role::Owner), body, first_secret).await.map(Json)
+    let choice = super::provisioning::choose_invite_secret(&headers, household, &body);
+    issue_invite(&node, household, Principal::for_cloud(Role::Owner), body, Some(choice)).await.map(Json)
 }
 
-/// With `first_secret`, it creates only the household's first invite.
+pub(crate) struct InviteChoice {
+    pub secret: InviteSecret,
+    /// The request may create only the household's first invite.
+    pub is_first: bool,
+}
+
+/// Without `choice`, the secret is random.
 pub(crate) async fn issue_invite(
     node: &Arc<Node>,
     household: HouseholdId,
     principal: Principal,
     CreateInvite { member, role, expires_in_s }: CreateInvite,
-    first_secret: Option<InviteSecret>,
+    choice: Option<InviteChoice>,
 ) -> NodeResult<InviteCreated> {
     homestate_net::validate_member(&member).map_err(NodeError::from_invalid_input)?;
     let lifetime_s = expires_in_s.unwrap_or(DEFAULT_INVITE_LIFETIME_S);
     if principal.is_signed_in() && lifetime_s > DEFAULT_INVITE_LIFETIME_S {
         return Err(NodeError::from_invalid_input(format!("expires_in_s must be at most {DEFAULT_INVITE_LIFETIME_S}")));
     }
-    let secret = first_secret.unwrap_or_else(InviteSecret::generate);
+    let InviteChoice { secret, is_first } =
+        choice.unwrap_or_else(|| InviteChoice { secret: InviteSecret::generate(), is_first: false });
     let (secret_hash, lifetime_ms) = (secret.compute_hash(), i64::from(lifetime_s) * 1000);
-    let request = match first_secret {
-        Some(_) => membership::Request::CreateFirstInvite { secret_hash, member, role, lifetime_ms },
-        None => membership::Request::CreateInvite { secret_hash, member, role, lifetime_ms },
+    let request = match is_first {
+        true => membership::Request::CreateFirstInvite { secret_hash, member, role, lifetime_ms },
+        false => membership::Request::CreateInvite { secret_hash, member, role, lifetime_ms },
     };
     let expires_at_ms = match node.submit_request(household, principal, Request::Membership(request)).await? {
         Response::Membership(membership::Response::Invite(record)) => record.expires_at_ms,

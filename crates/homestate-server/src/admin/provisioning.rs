@@ -9,11 +9,12 @@ use homestate_core::{Error, HouseholdId};
 use homestate_net::InviteSecret;
 use ring::hmac;
 
+use super::{CreateInvite, households::InviteChoice};
 use crate::{NodeResult, credentials::PROVISIONING_TOKEN_PREFIX};
 
 pub(super) const DESCRIPTION: &str = "From `cluster rotate-token provisioning`. It creates only a household's first \
                                       invite. A retry with the same `Idempotency-Key` header returns that invite again.";
-const IDEMPOTENCY_HEADER: &str = "idempotency-key";
+pub(super) const IDEMPOTENCY_HEADER: &str = "idempotency-key";
 
 pub(crate) fn is_provisioning_token(token: &[u8]) -> bool {
     token.starts_with(PROVISIONING_TOKEN_PREFIX.as_bytes())
@@ -39,11 +40,16 @@ pub(crate) fn admit_provisioning_request(request: &mut Request) -> NodeResult<()
     Ok(())
 }
 
-/// Returns the secret of the first invite, if the request has the provisioning token.
-pub(super) fn derive_invite_secret(headers: &HeaderMap, household: HouseholdId) -> Option<InviteSecret> {
-    let token = get_bearer_token(headers).filter(|token| is_provisioning_token(token))?;
-    let Some(key) = headers.get(IDEMPOTENCY_HEADER) else { return Some(InviteSecret::generate()) };
-    let message = [household.to_string().as_bytes(), key.as_bytes()].concat();
+/// Returns the secret of the invite that a request creates. Each retry with the same idempotency key gets the same one.
+pub(super) fn choose_invite_secret(headers: &HeaderMap, household: HouseholdId, body: &CreateInvite) -> InviteChoice {
+    let token = get_bearer_token(headers).unwrap_or_default();
+    let is_first = is_provisioning_token(token);
+    let Some(key) = headers.get(IDEMPOTENCY_HEADER) else {
+        return InviteChoice { secret: InviteSecret::generate(), is_first };
+    };
+    // A household has one first invite. Among others, a key that is used again must not return another member's.
+    let invitee = if is_first { String::new() } else { format!("\0{:?}\0{}", body.role, body.member) };
+    let message = [household.to_string().as_bytes(), key.as_bytes(), invitee.as_bytes()].concat();
     let tag = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, token), &message);
-    Some(InviteSecret(*tag.as_ref().first_chunk().expect("SHA-256 is 32 bytes")))
+    InviteChoice { secret: InviteSecret(*tag.as_ref().first_chunk().expect("SHA-256 is 32 bytes")), is_first }
 }

@@ -22,7 +22,10 @@ use axum::{
 use homestate_consensus::{ClusterChange, ClusterMap, CommandId};
 use homestate_core::system;
 
-use super::setting::{decode_archive_setting, decode_record};
+use super::{
+    cluster_state::has_inherited_settings,
+    setting::{decode_archive_setting, decode_record},
+};
 use crate::{Node, NodeError, NodeResult, admin::Done};
 
 /// True from the formation of a cluster for a restore until that is complete or given up.
@@ -86,6 +89,20 @@ impl Node {
             None if self.is_formed_for_restore(map) => Err(NodeError::from_unavailable(AWAITED_RESTORE_CAUSE)),
             _ => Ok(()),
         })
+    }
+
+    /// Fails while this node's map lacks the settings that the cluster's restore takes from the backup.
+    pub(super) fn check_restored_shard_open(&self) -> NodeResult<()> {
+        let lacks_settings = self.consensus.with_cluster_map(|map| match decode_archive_setting(map) {
+            Some(setting) => setting.phase.is_restoring() && !has_inherited_settings(map, &setting),
+            None => self.is_formed_for_restore(map),
+        });
+        match lacks_settings {
+            true => {
+                Err(NodeError::from_unavailable("this node does not have the settings of the restored cluster yet"))
+            }
+            false => Ok(()),
+        }
     }
 
     /// Fails if a shard that no restore has reached is empty only because the cluster's restore is not complete.

@@ -96,6 +96,11 @@ pub(super) fn find_unrecovered_archive(map: &ClusterMap) -> Option<ArchiveSettin
     })
 }
 
+/// Reports whether `map` has the settings of the restore or the drill that `setting` stands for.
+pub(super) fn has_inherited_settings(map: &ClusterMap, setting: &ArchiveSetting) -> bool {
+    Recovery::from_map(map) == Some(Recovery::new(map, Some(setting.id).filter(|_| !setting.phase.is_drill())))
+}
+
 /// Returns the version of this node's map, and the [`ClusterState`] in it. It first recovers the settings if need be.
 pub(crate) async fn encode_cluster_state(node: &Node) -> NodeResult<(u64, Bytes)> {
     if let Some(setting) = find_unrecovered_archive(&node.consensus.get_cluster_map()) {

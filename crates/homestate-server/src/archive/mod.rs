@@ -161,7 +161,8 @@ impl Node {
     pub(crate) fn check_serving(&self, shard: ShardId) -> NodeResult<()> {
         let status = self.storage.get_shard_status(shard);
         match status.phase {
-            ShardPhase::Serving if status.session.is_some() || status.generation.0 > 0 => Ok(()),
+            ShardPhase::Serving if status.generation.0 > 0 => self.check_restored_shard_open(),
+            ShardPhase::Serving if status.session.is_some() => Ok(()),
             ShardPhase::Serving => self.check_unrestored_shard_open(),
             _ => Err(NodeError::Unavailable(format!("shard {shard} is being restored"))),
         }

@@ -1,5 +1,6 @@
 //! The procedures of `docs/backup.md`.
 
+mod clients;
 mod confirmed_changes;
 mod damaged_households;
 mod events;

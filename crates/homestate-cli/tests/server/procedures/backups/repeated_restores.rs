@@ -271,3 +271,30 @@ async fn restore_waits_for_a_lease_that_a_slow_location_has_lengthened() {
     run_at(&cluster, "restore --take-over", &location).await;
     assert!(started_at.elapsed() >= duration);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn held_webhook_is_sent_after_its_deleted_household_is_restored_whole() {
+    let (mut cluster, location, root) = (start_single_shard().await, Location::create(), TempDir::new().unwrap());
+    let (mut requests, household) = (start_receiver(&mut cluster).await, cluster.create_household().await);
+    location.back_up(&cluster).await;
+    let device = join_device(&cluster.admin, household, root.path()).await;
+    let action =
+        json!({"request_id": "held", "kind": "book", "executor": "cloud", "fresh_from": [device.get_device_id()]});
+    device.close().await;
+    let status = call_service(&cluster, household, "action/submit", &json!({"action": action, "timeout_s": 0})).await;
+    assert_eq!(status["state"], "held");
+    expect_success(&format!("household delete --household {household} --yes"), cluster.get_path()).await;
+    expect_success(&format!("cluster restore --household {household}"), cluster.get_path()).await;
+
+    let guard = std::sync::Arc::new(homestate::action::MemoryGuard::default());
+    let device = homestate::Device::open(root.path(), homestate::Options { guard, ..Default::default() }).unwrap();
+    let mut status = Value::Null;
+    wait_until("the action has an outcome", async || {
+        let _ = device.sync().await;
+        cluster.run_command(&format!("household override-restore-hold --household {household}")).await;
+        status = call_service(&cluster, household, "action/status", &json!({"request_id": "held"})).await;
+        !status["outcome"].is_null()
+    })
+    .await;
+    assert_eq!(requests.try_recv().ok().as_deref(), Some("held"), "{status}");
+}

@@ -223,3 +223,37 @@ async fn backup_prints_the_recovery_key_only_if_it_holds_the_directory() {
         assert_eq!(recover_directory(&cluster, &location, false).await.is_ok(), is_stored);
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restored_shard_does_not_serve_before_the_settings_are_restored() {
+    let (mut cluster, location) = (start_single_shard().await, Location::create());
+    let household = cluster.create_household().await;
+    location.back_up(&cluster).await;
+    expect_success("cluster revoke-escrow", cluster.get_path()).await;
+    erase_cluster(&mut cluster).await;
+    // The start waits for this lease between its claim and the settings, which is the map of a node that is cut off then.
+    let lease_path = location.path.join(format!("homestate-v2/leases/{:016x}", 3_600_000));
+    fs::create_dir_all(lease_path.parent().unwrap()).unwrap();
+    fs::write(&lease_path, "").unwrap();
+    let (client, request) = (cluster.admin.clone(), json!({"location": location.path, "take_over": true}));
+    let start =
+        tokio::spawn(async move { client.call::<Value>(Method::POST, "/v1/admin/restores/start", &request).await });
+    wait_until("the restore has its location", async || {
+        list_files(&location.path.join("homestate-v2/owners")).len() == 2
+    })
+    .await;
+    start.abort();
+    let archive = expect_success("cluster show-archive", cluster.get_path()).await["last_archive_id"].clone();
+    let plan = json!({"location": location.path, "backup": 0, "shard_count": 1, "household": null, "archive": archive});
+    while cluster.admin.call::<Value>(Method::POST, "/v1/admin/shards/0/restore", &plan).await.unwrap()["done"] == false
+    {
+    }
+    let (service, path) = (build_service_client(&cluster, 1), format!("/v1/households/{household}/get"));
+    let result = service.call::<Value>(Method::POST, &path, &json!({"key": "rule"})).await;
+    assert!(result.as_ref().is_err_and(AdminError::is_transient), "{result:?}");
+
+    fs::remove_file(lease_path).unwrap();
+    run_at(&cluster, "restore", &location).await;
+    call_service(&cluster, household, "get", &json!({"key": "rule"})).await;
+    assert!(cluster.admin.get_cluster_status().await.unwrap().escrow_revoked);
+}

@@ -17,12 +17,12 @@ use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundK
 
 use super::{ClusterDirectory, MANIFEST_FILE, archive_record::write_record, lineage::generate_lineage_token};
 use crate::{
-    admin::{ArchiveRecord, ClusterConfiguration, Done, Method, SealedDirectory},
+    admin::{AdminError, ArchiveRecord, ClusterConfiguration, Done, Method, SealedDirectory},
     archive::{ClusterState, open_repository, read_stored_state},
     config::Config,
     credentials::{
         ADMIN_TOKEN_FILE, AUTHORITY_FILE, Api, PROVISIONING_TOKEN_FILE, ROOT_CERTIFICATE_FILE, SERVICE_TOKEN_FILE,
-        generate_token,
+        TokenHash, generate_token, read_token,
     },
     files,
     trust::compute_fingerprint,
@@ -54,17 +54,28 @@ impl ClusterDirectory {
     /// must not replace the stored one.
     pub async fn upload_sealed_copy(&self) -> Result<Result<()>> {
         let client = self.build_admin_client()?;
-        let configuration = client.get_configuration().await?;
-        let sealed = match self.seal_current_files(&configuration) {
-            Ok(sealed) => sealed,
-            Err(cause) => return Ok(Err(cause)),
-        };
-        client.call::<Done>(Method::PUT, "/v1/admin/archive/sealed-directory", &sealed).await?;
-        Ok(Ok(()))
+        loop {
+            let configuration = client.get_configuration().await?;
+            let sealed = match self.seal_current_files(&configuration) {
+                Ok(sealed) => sealed,
+                Err(cause) => return Ok(Err(cause)),
+            };
+            let command = client.with_command(&configuration);
+            match command.call::<Done>(Method::PUT, "/v1/admin/archive/sealed-directory", &sealed).await {
+                // Another directory has stored its copy since the check, and may have later credentials.
+                Err(AdminError::Refused { status: 409, .. }) => {}
+                result => return Ok(result.map(|_| Ok(()))?),
+            }
+        }
     }
 
     fn seal_current_files(&self, configuration: &ClusterConfiguration) -> Result<SealedDirectory> {
         self.check_credentials(configuration, false)?;
+        for api in [Api::Admin, Api::Service] {
+            let hash = TokenHash::compute(read_token(&self.path.join(api.get_token_file()))?.as_bytes());
+            let is_newest = configuration.get_token_hashes(api).last() == Some(&hash);
+            ensure!(is_newest, "another copy of the directory has a later {}", api.get_token_file());
+        }
         self.seal_files()
     }
 

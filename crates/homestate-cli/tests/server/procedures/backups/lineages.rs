@@ -286,7 +286,8 @@ async fn isolated_node_does_not_answer_for_the_archive() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn waiver_fails_while_a_shard_is_stalled() {
-    let nodes = ClusterOptions::for_loopback(5, None).unwrap().nodes;
+    let mut nodes = ClusterOptions::for_loopback(5, None).unwrap().nodes;
+    nodes.iter_mut().for_each(|node| node.zone = format!("zone-{}", node.id));
     let mut cluster = Cluster::start_with(|options| (options.nodes, options.shard_count) = (nodes, Some(1))).await;
     let (mut metadata_nodes, mut other_nodes) = (Vec::new(), Vec::new());
     for node in 1..=5 {

@@ -288,26 +288,21 @@ async fn isolated_node_does_not_answer_for_the_archive() {
 async fn waiver_fails_while_a_shard_is_stalled() {
     let mut nodes = ClusterOptions::for_loopback(5, None).unwrap().nodes;
     nodes.iter_mut().for_each(|node| node.zone = format!("zone-{}", node.id));
-    let mut cluster = Cluster::start_with(|options| (options.nodes, options.shard_count) = (nodes, Some(1))).await;
-    let (mut metadata_nodes, mut other_nodes) = (Vec::new(), Vec::new());
-    for node in 1..=5 {
-        let replicas = cluster.admin.get_node_status(node).await.unwrap().replicas;
-        let has_metadata = replicas.iter().any(|replica| replica.shard == homestate_server::admin::METADATA_SHARD);
-        if has_metadata { &mut metadata_nodes } else { &mut other_nodes }.push(node);
+    let mut cluster = Cluster::start_with(|options| (options.nodes, options.shard_count) = (nodes, Some(2))).await;
+    // The metadata group follows shard 0.
+    for (shard, targets) in [(0, [1, 2, 3]), (1, [4, 5, 3])] {
+        let (client, path) =
+            (cluster.admin.begin_command().await.unwrap(), format!("/v1/admin/cluster/shards/{shard}/targets"));
+        client.call::<Value>(Method::PUT, &path, &json!({"nodes": targets})).await.unwrap();
     }
-    let (path, targets) = ("/v1/admin/cluster/shards/0/targets", [other_nodes[0], other_nodes[1], metadata_nodes[0]]);
-    let client = cluster.admin.begin_command().await.unwrap();
-    client.call::<Value>(Method::PUT, path, &json!({"nodes": targets})).await.unwrap();
-    wait_until("the shard has moved", async || {
+    wait_until("the shards have moved", async || {
         let status = cluster.admin.get_cluster_status().await.unwrap();
-        status.healthy && status.nodes.iter().all(|node| !other_nodes.contains(&node.id) || node.replica_count > 0)
+        status.healthy && status.nodes.iter().map(|node| node.replica_count).eq([1, 1, 2, 1, 1])
     })
     .await;
-    other_nodes.iter().for_each(|node| cluster.processes.kill_node(*node).unwrap());
-    wait_until("the shard is stalled", async || {
-        cluster.admin.get_cluster_status().await.unwrap().stalled_shards == [0]
-    })
-    .await;
+    [4, 5].into_iter().for_each(|node| cluster.processes.kill_node(node).unwrap());
+    wait_until("shard 1 is stalled", async || cluster.admin.get_cluster_status().await.unwrap().stalled_shards == [1])
+        .await;
     let old_token = read_service_token(&cluster);
     let (exit_code, document) = cluster.run_command("cluster stop-archive --new-lineage").await;
     assert!(exit_code == 1 && document["marked"] == false, "{document}");

@@ -429,6 +429,19 @@ Of 32,000 seeds from 2800000000 with `--all-features`, 8 failed. The other 68,00
 | 2800025713 | Not traced | Actions were still held by a restore at the drain's timeout | **Open** |
 | 2800027518 | Not traced | A put that is concurrent with an erasure is not flagged. fdd7019f later fixed one cause of that, which may be this one | **Open** |
 
+### Later traces of those seeds, and of nine from 3100000000
+
+Each was run on 06cc3c67 with the fix that it names. The two corrections of the checker were run on a later commit, where their seeds still failed.
+
+| Seeds | At fault | State |
+|---|---|---|
+| 3100006102, 3100006576, 3100008448 | Product | [Fixed](bugs/ended-watch-returns-as-contested.md). 2800010366 passes with that fix too |
+| 2800025713 | Product | [Fixed](bugs/unlisted-store-reports-as-complete.md) |
+| 3100004911, 3100015297 | Checker | [Corrected](replaced-tests/0.5.0-recovery.md) |
+| 2800007120, 3100015781 | The wait of a repair | **Open.** It ends only with a removal, which the simulator declines for the last full replica |
+| 2800023396, 3100014740, 2630004895, 770976 | Not traced further | **Open** |
+| 2800002802, 3100000026, 3100008827 | Not traced further | They pass since other commits changed their histories, with no fix for them |
+
 ### Overtaking
 
 The device decided alone whether an action may overtake, from its own policy and ledger. Forbidding it for `grant/` left every other

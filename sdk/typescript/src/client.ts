@@ -1,5 +1,6 @@
 /** What an embedded device, a daemon and a household in the cloud have in common. */
 
+import { copyJson } from "./json.js";
 import { Plan } from "./plan.js";
 import type {
   Action,
@@ -45,7 +46,9 @@ export abstract class Client<Operations> {
   protected abstract readChangePages(parameters: OptionsOf<"changes">, signal?: AbortSignal): AsyncIterable<ChangePage>;
 
   #executeInOrder(name: string, parameters: object): Promise<unknown> {
-    return this.#writeQueue.run(name, parameters, () => this.execute(name, parameters));
+    // A submission that waits long takes several requests.
+    if (name.startsWith("action/submit")) return this.execute(name, copyJson(parameters));
+    return this.#writeQueue.run(name, parameters, (saved) => this.execute(name, saved));
   }
 
   protected executeTyped<Name extends keyof DeviceOperations>(

@@ -48,3 +48,8 @@ export function encodeJson(document: unknown): string {
   });
   return hasBigint ? text.replace(MARKED_INTEGER, "$1") : text;
 }
+
+/** Returns what `document` encodes as now. A call that encodes later needs it, because its caller may reuse the object. */
+export function copyJson(document: object): object {
+  return decodeJson(encodeJson(document));
+}

@@ -82,6 +82,8 @@ pub struct NodeReport {
     pub sync_latency_ms: u64,
     pub replicas: Vec<ReplicaStatus>,
     pub usable_disk_bytes: u64,
+    /// The monitored peers that it cannot reach.
+    pub unreachable_nodes: BTreeSet<NodeId>,
     /// On the metadata leader: the silent nodes that it has not marked down.
     pub repair_deferrals: BTreeMap<NodeId, RepairDeferral>,
 }
@@ -103,7 +105,7 @@ pub struct NodeStatus {
     pub map_version: u64,
     /// As in [`NodeReport`].
     pub sync_latency_ms: u64,
-    /// Every group of which the node may be a voter is known to keep a ready quorum without it, and a majority of its
+    /// Every group of which the node may be a voter is known to keep a ready, connected quorum without it, and a majority of its
     /// full replicas.
     pub safe_to_stop: bool,
     /// The groups that list the node as a member, or that have no leader to say otherwise.
@@ -186,13 +188,19 @@ impl ClusterStatus {
             voting_replicas
                 .extend(report.replicas.iter().filter(is_voting).map(|replica| (report.node, replica.shard)));
         }
-        let count_ready_voters = |leader: &ReplicaStatus, stopped: Option<NodeId>| {
-            let is_voting =
-                |voter: &&NodeId| voting_replicas.contains(&(**voter, leader.shard)) && Some(**voter) != stopped;
-            leader.ready_voters.iter().filter(is_voting).count()
+        let count_ready_voters = |leader: &ReplicaStatus| {
+            leader.ready_voters.iter().filter(|voter| voting_replicas.contains(&(**voter, leader.shard))).count()
         };
-        let keeps_quorum =
-            |leader: &ReplicaStatus, stopped| count_ready_voters(leader, stopped) > leader.voters.len() / 2;
+        // The next leader needs a quorum that it reaches itself.
+        let keeps_connected_quorum = |leader: &ReplicaStatus, stopped: NodeId| {
+            let is_voting = |voter: &&NodeId| voting_replicas.contains(&(**voter, leader.shard)) && **voter != stopped;
+            let remaining = || leader.ready_voters.iter().filter(is_voting);
+            let reaches = |from: &NodeId, to: &NodeId| !reports[from].unreachable_nodes.contains(to);
+            remaining().filter(|voter| !leader.witnesses.contains(voter)).any(|candidate| {
+                let connected = remaining().filter(|voter| reaches(candidate, voter) && reaches(voter, candidate));
+                connected.count() > leader.voters.len() / 2
+            })
+        };
         // A witness or a demotion keeps a quorum, but replaces no copy of the state.
         let keeps_copies = |leader: &ReplicaStatus, stopped: NodeId| {
             let is_full = |voter: &&NodeId| !leader.witnesses.contains(voter);
@@ -209,9 +217,9 @@ impl ClusterStatus {
         // The leader may promote a learner before it notices that the learner has stopped.
         let keeps_next_quorum = |leader: &ReplicaStatus, stopped: NodeId| {
             let may_be_promoted = leader.learners.contains(&stopped) && reports.contains_key(&stopped);
-            !may_be_promoted || 2 * count_ready_voters(leader, None) > leader.voters.len() + 1
+            !may_be_promoted || 2 * count_ready_voters(leader) > leader.voters.len() + 1
         };
-        let has_quorum = |leader: &&ReplicaStatus| keeps_quorum(leader, None);
+        let has_quorum = |leader: &&ReplicaStatus| count_ready_voters(leader) > leader.voters.len() / 2;
         let all_shards = (0..map.shard_count).chain([METADATA_SHARD]);
         let stalled_shards: Vec<_> = all_shards.filter(|shard| !leaders.get(shard).is_some_and(has_quorum)).collect();
         let replicas = reports.values().flat_map(|report| &report.replicas);
@@ -219,7 +227,7 @@ impl ClusterStatus {
             replicas.filter(|replica| replica.damaged_part_count > 0).map(|replica| replica.shard).collect();
         let is_degraded = |leader: &&&ReplicaStatus| {
             leader.is_changing_membership
-                || count_ready_voters(leader, None) < leader.voters.len()
+                || count_ready_voters(leader) < leader.voters.len()
                 || damaged_shards.contains(&leader.shard)
         };
         let degraded_shards: Vec<_> = leaders.values().filter(is_degraded).map(|leader| leader.shard).collect();
@@ -256,7 +264,7 @@ impl ClusterStatus {
                 sync_latency_ms: report.map_or(0, |report| report.sync_latency_ms),
                 safe_to_stop: !may_be_in_leaderless_group
                     && groups.iter().all(|leader| {
-                        keeps_quorum(leader, Some(id))
+                        keeps_connected_quorum(leader, id)
                             && keeps_copies(leader, id)
                             && keeps_previous_quorum(leader, id)
                             && keeps_next_quorum(leader, id)

@@ -9,7 +9,7 @@ use crate::{Error, Result};
 
 const ENROLL_VERSION: u16 = 3;
 const PROXY_VERSION: u16 = 3;
-const RAFT_VERSION: u16 = 4;
+const RAFT_VERSION: u16 = 5;
 
 /// The order in which a busy node serves handshakes. It is not authenticated, so no priority can starve the others' work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,6 +1,12 @@
 //! The frames of one peer connection, in both directions.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    future::poll_fn,
+    pin::pin,
+    sync::Arc,
+    task::{Context, Poll},
+    time::Duration,
+};
 
 use homestate_net::{Framed, TlsStream};
 use serde::{Deserialize, Serialize};
@@ -20,12 +26,15 @@ use crate::{
 
 /// Packets are coalesced into one socket write up to this size.
 const MAX_WRITE_BYTES: usize = 64 << 10;
-/// A connection that takes longer for one write is replaced.
-const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A connection whose output makes no progress for this long is replaced.
+pub(super) const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The progress of a packet that arrives slowly is reported at most this often.
+const READ_REPORT_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(super) type ConnectionError = Box<dyn std::error::Error + Send + Sync>;
 
 #[derive(Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "nearly all are packets, which a box would cost an allocation")]
 enum Frame {
     /// The first frame of the node that connects, after the hello.
     Identity(PeerIdentity),
@@ -48,13 +57,24 @@ pub(super) struct Connection<S = TlsStream<TcpStream>> {
     events: mpsc::Sender<Event>,
     /// Present while there is unsent output.
     write_deadline: Option<Instant>,
+    /// While a frame is incomplete: when its progress is next reported.
+    next_report_time: Option<Instant>,
     has_sent_refusal: bool,
     pub has_received_packet: bool,
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
     pub fn new(frames: Framed<S>, node: NodeId, shared: Arc<Shared>, events: mpsc::Sender<Event>) -> Self {
-        Self { frames, node, shared, events, write_deadline: None, has_sent_refusal: false, has_received_packet: false }
+        Self {
+            frames,
+            node,
+            shared,
+            events,
+            write_deadline: None,
+            next_report_time: None,
+            has_sent_refusal: false,
+            has_received_packet: false,
+        }
     }
 
     /// Starts a connection that this node has opened.
@@ -146,10 +166,41 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
 
     async fn receive_or_flush(&mut self) -> Result<Option<Frame>, ConnectionError> {
         if self.frames.is_flushed() {
-            return Ok(Some(self.frames.receive().await?));
+            return Ok(poll_fn(|context| self.poll_frames(context)).await?);
         }
-        let deadline = *self.write_deadline.get_or_insert_with(|| Instant::now() + WRITE_TIMEOUT);
-        Ok(timeout_at(deadline, self.frames.receive_or_flush()).await??)
+        loop {
+            let deadline = *self.write_deadline.get_or_insert_with(|| Instant::now() + WRITE_TIMEOUT);
+            match timeout_at(deadline, poll_fn(|context| self.poll_frames(context))).await {
+                Ok(frame) => return Ok(frame?),
+                Err(error) if self.write_deadline <= Some(Instant::now()) => return Err(error.into()),
+                Err(_) => {}
+            }
+        }
+    }
+
+    /// As [`Framed::receive_or_flush`]. It also records the progress in both directions.
+    fn poll_frames(&mut self, context: &mut Context<'_>) -> Poll<homestate_net::Result<Option<Frame>>> {
+        let (sent_bytes, received_bytes) = (self.frames.sent_bytes(), self.frames.received_bytes());
+        let result = pin!(self.frames.receive_or_flush()).poll(context);
+        if result.is_ready() && !matches!(result, Poll::Ready(Ok(None))) {
+            self.next_report_time = None;
+        } else if self.frames.received_bytes() > received_bytes {
+            self.report_partial_packet();
+        }
+        if self.frames.sent_bytes() > sent_bytes && !self.frames.is_flushed() {
+            self.write_deadline = Some(Instant::now() + WRITE_TIMEOUT);
+        }
+        result
+    }
+
+    fn report_partial_packet(&mut self) {
+        let now = Instant::now();
+        if now >= *self.next_report_time.get_or_insert(now + READ_REPORT_INTERVAL) {
+            self.next_report_time = Some(now + READ_REPORT_INTERVAL);
+            if !self.shared.is_blocked(self.node) && !self.shared.faults.read().drops_received {
+                let _ = self.events.try_send(Event::PartialPacket(self.node));
+            }
+        }
     }
 }
 
@@ -157,13 +208,16 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
 mod tests {
     use homestate_net::CertificateAuthority;
     use tokio::{
-        io::AsyncReadExt,
+        io::{AsyncReadExt, AsyncWriteExt},
         sync::Semaphore,
         time::{error::Elapsed, sleep},
     };
 
     use super::*;
-    use crate::{ClusterMap, Config, NodeInfo, SystemClock};
+    use crate::{
+        ClusterMap, Config, NodeInfo, SystemClock,
+        node::{Message, RepairChunk},
+    };
 
     fn create_shared() -> Arc<Shared> {
         let node = NodeInfo {
@@ -188,6 +242,40 @@ mod tests {
             executor: homestate_executor::Executor::start(std::num::NonZeroUsize::MIN, || ()).unwrap(),
         };
         Arc::new(Shared::new(&config, Arc::new(config.initial_map.clone())))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_packet_that_takes_longer_than_the_timeout_arrives_and_its_progress_is_reported() {
+        let chunk = RepairChunk { transfer_id: 1, index: 1, offset: 0, data: vec![0; 1 << 20].into(), is_last: true };
+        let packet = Packet { header: Default::default(), messages: vec![Message::RepairChunk(chunk)] };
+        let ((sender, mut queue), (_sender, mut empty_queue)) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+        let permit = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
+        assert!(sender.send(QueuedPacket { packet, _permit: permit }).is_ok());
+        let [(local, mut link_input), (mut link_output, remote)] = [(); 2].map(|()| tokio::io::duplex(4096));
+        let (events, mut receiver) = mpsc::channel(1024);
+        let [mut local, mut remote] = [local, remote]
+            .map(|stream| Connection::new(Framed::new(stream, 2 << 20), 2, create_shared(), events.clone()));
+        let run_link = async {
+            loop {
+                let mut buffer = Vec::with_capacity(4096);
+                link_input.read_buf(&mut buffer).await.unwrap();
+                link_output.write_all(&buffer).await.unwrap();
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        let count_reports = async {
+            let mut report_count = 0;
+            while let Some(Event::PartialPacket(2)) = receiver.recv().await {
+                report_count += 1;
+            }
+            report_count
+        };
+        tokio::select! {
+            error = local.exchange_packets(&mut queue) => panic!("the sender failed: {error}"),
+            error = remote.exchange_packets(&mut empty_queue) => panic!("the recipient failed: {error}"),
+            () = run_link => {}
+            report_count = count_reports => assert!(report_count > 200, "{report_count} reports"),
+        }
     }
 
     #[tokio::test(start_paused = true)]

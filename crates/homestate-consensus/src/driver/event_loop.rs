@@ -42,6 +42,7 @@ pub(super) enum Event {
     /// The function reports whether the request has expired.
     ExpiringRequest(Request, Box<dyn Fn() -> bool + Send>, oneshot::Sender<Result<Reply>>),
     Packet(NodeId, Packet),
+    PartialPacket(NodeId),
     Disconnected(NodeId),
     Refusal(NodeId, PeerIdentity),
     WriteCompleted,
@@ -265,6 +266,7 @@ impl EventLoop {
                 }
                 self.node.receive_packet(from, packet);
             }
+            Event::PartialPacket(from) => self.node.handle_partial_packet(from),
             Event::Disconnected(from) => self.node.handle_disconnect(from),
             Event::Refusal(from, identity) => self.node.handle_refusal(from, &identity),
             Event::WriteCompleted => self.node.complete_write(),

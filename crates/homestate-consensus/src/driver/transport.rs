@@ -64,6 +64,13 @@ fn start_delay_thread() -> std::sync::mpsc::Sender<DelayedPacket> {
     sender
 }
 
+/// TCP retransmits ever more slowly during a partition, and nothing else replaces the connection of an unmonitored peer.
+fn configure_stream(stream: &TcpStream) -> std::io::Result<()> {
+    #[cfg(any(target_os = "linux", target_os = "android"))]
+    socket2::SockRef::from(stream).set_tcp_user_timeout(Some(super::connection::WRITE_TIMEOUT))?;
+    stream.set_nodelay(true)
+}
+
 /// The sending side of one connection, which ends when this is dropped.
 struct Link {
     queue: mpsc::UnboundedSender<QueuedPacket>,
@@ -250,7 +257,9 @@ impl Endpoint {
         hello: &Hello,
         first: QueuedPacket,
     ) -> Result<Connection, ConnectionError> {
-        let connected = self.connector.connect(connect_tcp(address).await?).await?;
+        let stream = connect_tcp(address).await?;
+        configure_stream(&stream)?;
+        let connected = self.connector.connect(stream).await?;
         if connected.identity != Identity::Node(node) {
             return Err(format!("expected node {node}, found {:?}", connected.identity).into());
         }
@@ -286,7 +295,7 @@ impl Endpoint {
     }
 
     async fn run_handshake(&self, stream: TcpStream) -> Result<(NodeId, Lane, Connection), ConnectionError> {
-        stream.set_nodelay(true)?;
+        configure_stream(&stream)?;
         let accepted = self.acceptor.accept(stream).await?;
         let (Protocol::Raft, Some(Identity::Node(node))) = (accepted.protocol, accepted.identity) else {
             return Err("the peer port serves only the Raft protocol".into());
@@ -300,5 +309,18 @@ impl Endpoint {
             self.addresses.lock().insert(node, address);
         }
         Ok((node, lane, connection))
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn unacknowledged_data_ends_a_connection() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        configure_stream(&stream).unwrap();
+        assert_eq!(socket2::SockRef::from(&stream).tcp_user_timeout().unwrap(), Some(Duration::from_secs(10)));
     }
 }

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use super::{Lane, Message, context::Context, replica::Replica, replicas::Replicas};
+use super::{context::Context, replica::Replica, replicas::Replicas};
 use crate::{METADATA_SHARD, ReplicaId, ShardId};
 
 /// The window halves while the round trip exceeds its recent minimum by this much.
@@ -62,9 +62,9 @@ impl Replica {
         if self.membership.has_quorum(|voter| self.is_member_ready(voter)) {
             return;
         }
-        for (id, follower) in &mut self.followers.by_id {
+        for follower in self.followers.by_id.values_mut() {
             if let Some(message) = follower.waiting_append.take() {
-                context.send_on_lane(id.get_node(), Lane::Background, Message::Raft(*message));
+                follower.send_in_background(*message, context);
             }
         }
     }
@@ -78,11 +78,12 @@ impl Replicas {
         {
             let follower = self.get_mut(&shard).and_then(|replica| replica.followers.by_id.get_mut(&id));
             // A node with a full disk drops the append without a reply, so it would occupy the window until its timeout.
-            if let Some(message) = follower.and_then(|follower| follower.waiting_append.take())
+            if let Some(follower) = follower
+                && let Some(message) = follower.waiting_append.take()
                 && (shard == METADATA_SHARD || !context.has_full_disk(id.get_node()))
             {
                 context.catch_ups.sent_times_ms.insert((shard, id), context.get_now_ms());
-                context.send_on_lane(id.get_node(), Lane::Background, Message::Raft(*message));
+                follower.send_in_background(*message, context);
             }
         }
     }

@@ -9,7 +9,8 @@ use rand::{Rng, rngs::SmallRng, seq::IndexedRandom};
 
 use super::{
     ClusterClock, Header, Lane, LogReader, Message, Output, Packet, PeerIdentity, Reply, RequestId, Time, WalOperation,
-    admission::BulkBudget, catch_up::CatchUpWindow, clock::MemberClocks, fencing::ForeignPeer, peers::Peers,
+    admission::BulkBudget, catch_up::CatchUpWindow, clock::MemberClocks, fencing::ForeignPeer,
+    leader::STALL_TIMEOUT_MS, peers::Peers,
 };
 use crate::{
     ClusterMap, DiskIdentity, Leader, METADATA_SHARD, NodeId, NodeState, Options, Result, ShardId, StateMachineHealth,
@@ -115,6 +116,8 @@ pub(super) struct Context {
     pub disk_allowance_bytes: Option<u64>,
     /// The state machine's value at the last tick, less the entries that were accepted since.
     pub usable_disk_bytes: u64,
+    /// The logs exceed what the node retains for a reachable follower.
+    pub is_log_oversized: bool,
     pub is_resigning: bool,
     /// The operator has recreated a group on this node in this boot, and so given up the nodes that are absent.
     pub has_recreated_group: bool,
@@ -220,6 +223,11 @@ impl Context {
         if node == self.node { self.health.is_disk_full } else { self.peers.get_header(node).is_disk_full }
     }
 
+    /// Whether a write to the WAL of the peer `node` has taken so long that no leader would wait for it.
+    pub fn has_hung_disk(&self, node: NodeId) -> bool {
+        self.peers.get_header(node).sync_latency_ms >= STALL_TIMEOUT_MS
+    }
+
     pub fn reply(&mut self, request_id: RequestId, result: Result<Reply>) {
         self.outputs.push(Output::Reply { request_id, result });
     }
@@ -228,7 +236,13 @@ impl Context {
         self.send_on_lane(to, Lane::Live, message);
     }
 
-    pub fn send_on_lane(&mut self, to: NodeId, lane: Lane, message: Message) {
+    /// Returns the number for [`Peers::is_in_transit`].
+    pub fn send_in_background(&mut self, to: NodeId, message: Message) -> u64 {
+        self.send_on_lane(to, Lane::Background, message);
+        self.peers.number_background_message(to)
+    }
+
+    fn send_on_lane(&mut self, to: NodeId, lane: Lane, message: Message) {
         if to == self.node {
             self.loopback.push_back(message);
         } else {
@@ -293,8 +307,8 @@ impl Context {
                 ..self.filter.build_identity(to)
             };
             loop {
-                let header = self.peers.address_header(to, lane, Header { identity, ..header });
                 let rest = messages.split_off(count_packet_messages(&messages, self.options.max_message_bytes));
+                let header = self.peers.address_header(to, lane, messages.len(), Header { identity, ..header });
                 self.outputs.push(Output::Send { to, lane, packet: Packet { header, messages } });
                 messages = rest;
                 if messages.is_empty() {

@@ -13,6 +13,17 @@ fn combine_allowances(allowances: &[Option<u64>]) -> Option<u64> {
     allowances.iter().flatten().copied().filter(|bytes| *bytes > 0 || !has_quorum).min()
 }
 
+/// Whether the replica takes no entry because its state machine cannot write. If the shard needs it, it takes the few
+/// that the leader still admits, for as long as they fit in memory: only a deletion can make room.
+pub(super) fn is_refusing_entries(replica: &Replica, context: &Context) -> bool {
+    let can_write =
+        |voter: ReplicaId| context.peers.is_reachable(voter.get_node()) && !context.has_full_disk(voter.get_node());
+    let is_growth_limited = context.disk_allowance_bytes == Some(0) && !context.health.is_backlogged;
+    context.health.is_disk_full
+        && replica.shard != METADATA_SHARD
+        && (!is_growth_limited || replica.membership.has_quorum(can_write))
+}
+
 /// Returns `false` for entries that this node has no room for, and that its shard can commit without it.
 pub(super) fn claim_disk_space(replica: &Replica, payload_bytes: usize, context: &mut Context) -> bool {
     let required_bytes = ENTRY_COPY_COUNT * payload_bytes as u64;

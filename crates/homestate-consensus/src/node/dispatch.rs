@@ -6,7 +6,9 @@ use super::{
 };
 use crate::{Error, NodeId, ReplicaId, Result, ShardId, peer_filter::PeerClass};
 
-const RESIGN_TIMEOUT_MS: u64 = 2_000;
+const MIN_RESIGN_TIMEOUT_MS: u64 = 2_000;
+/// In peer timeouts. It covers a voter's timeout, and a demotion that waits for a witness.
+const RESIGN_TIMEOUT_COUNT: u64 = 10;
 /// The end of the year 9999.
 const MAX_TIME_MS: u64 = 253_402_300_800_000;
 
@@ -212,7 +214,7 @@ impl Node {
             Request::Resign => {
                 self.context.is_resigning = true;
                 self.replicas.activate_all();
-                self.resignations.push((request_id, self.context.get_now_ms() + RESIGN_TIMEOUT_MS));
+                self.resignations.push((request_id, self.context.get_now_ms()));
             }
         }
     }
@@ -234,24 +236,29 @@ impl Node {
         }
     }
 
-    /// A resignation is complete when no led group has a voter that could take over, and no group is about to demote a
-    /// silent voter, for which this node's next start would wait.
+    /// A resignation is complete when no led group has a voter that could take over, and each voter has been heard since
+    /// the request or has been demoted. This node's next start would wait for a silent one.
     pub(super) fn complete_resignations(&mut self) {
-        if self.resignations.is_empty() {
-            return;
-        }
+        let Some(&(_, requested_ms)) = self.resignations.last() else { return };
         let context = &mut self.context;
         let can_transfer =
             |replica: &Replica| replica.leadership.is_some() && select_successor(replica, &[], context).is_some();
         let awaits_demotion = |replica: &Replica| {
             let Membership { voters, previous_voters, .. } = &replica.membership;
             let is_reachable = |voter: ReplicaId| context.peers.is_reachable(voter.get_node());
-            replica.membership.has_quorum(is_reachable)
-                && !voters.iter().chain(previous_voters).copied().all(is_reachable)
+            let is_heard = |voter: &ReplicaId| {
+                let header = context.peers.get_header(voter.get_node());
+                let has_answered = header.recipient_boot_id == context.boot_id && header.echo_ms > Some(requested_ms);
+                voter.get_node() == context.node || is_reachable(*voter) && has_answered
+            };
+            replica.membership.has_quorum(is_reachable) && !voters.iter().chain(previous_voters).all(is_heard)
         };
         let is_done = !self.replicas.values().any(|replica| can_transfer(replica) || awaits_demotion(replica));
         let now_ms = context.get_now_ms();
-        for (request_id, _) in self.resignations.extract_if(.., |(_, deadline_ms)| is_done || now_ms >= *deadline_ms) {
+        let timeout_ms = MIN_RESIGN_TIMEOUT_MS.max(RESIGN_TIMEOUT_COUNT * context.options.peer_timeout_ms);
+        for (request_id, _) in
+            self.resignations.extract_if(.., |(_, time_ms)| is_done || now_ms - *time_ms >= timeout_ms)
+        {
             context.reply(request_id, Ok(Reply::Done));
         }
     }

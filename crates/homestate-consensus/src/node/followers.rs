@@ -13,8 +13,8 @@ use crate::{ReplicaId, options::MAX_ENTRY_BYTES};
 /// The unacknowledged appends to a live follower. One that is catching up has 1, so that its appends can change
 /// lanes without being reordered.
 pub(super) const LIVE_WINDOW: usize = 64;
-/// A large append is sent again only after the time that it takes at this rate.
-const MIN_LINK_BYTES_PER_MS: u64 = 2_000;
+/// A large append that has arrived is sent again only after the time that storing it takes at this rate.
+const MIN_STORED_BYTES_PER_MS: u64 = 2_000;
 /// An append of more than this many times `max_message_bytes` is large.
 const LARGE_APPEND_FACTOR: usize = 4;
 
@@ -47,8 +47,20 @@ pub(super) struct Follower {
     pub timed_out_index: Option<u64>,
     /// The last index and the bytes of the large appends that are not acknowledged.
     large_appends: Option<(u64, u64)>,
+    /// The [number](super::transit) of the last append on the background lane.
+    background_number: u64,
     /// It waits for the node's [window](super::catch_up).
     pub waiting_append: Option<Box<RaftMessage>>,
+}
+
+impl Follower {
+    pub fn send_in_background(&mut self, message: RaftMessage, context: &mut Context) {
+        self.background_number = context.send_in_background(message.to.get_node(), Message::Raft(message));
+    }
+
+    pub fn has_append_in_transit(&self, id: ReplicaId, context: &Context) -> bool {
+        context.peers.is_in_transit(id.get_node(), self.background_number)
+    }
 }
 
 /// Empty unless the replica leads.
@@ -172,7 +184,9 @@ impl Followers {
 
     /// Sends an append, which also tells the follower who leads, unless one of a catch-up is on its way.
     pub fn send_probe(&mut self, raft: &mut RaftGroup, id: ReplicaId, context: &Context) {
-        let is_due = self.get_follower_mut(raft, id).is_some_and(|(follower, _)| follower.waiting_append.is_none());
+        let is_due = self.get_follower_mut(raft, id).is_some_and(|(follower, _)| {
+            follower.waiting_append.is_none() && !follower.has_append_in_transit(id, context)
+        });
         if is_due && !context.catch_ups.is_unanswered(raft.shard, id) && context.peers.is_reachable(id.get_node()) {
             raft.send_probe(id);
         }
@@ -194,7 +208,10 @@ impl Followers {
         }
         let (last_index, commit_index) = (raft.get_last_index(), raft.get_commit_index());
         let Some((follower, progress)) = self.get_follower_mut(raft, id) else { return false };
-        if progress.state == ReplicationState::Snapshot || follower.waiting_append.is_some() {
+        if progress.state == ReplicationState::Snapshot
+            || follower.waiting_append.is_some()
+            || follower.has_append_in_transit(id, context)
+        {
             follower.stall = None;
             return true;
         }
@@ -210,7 +227,7 @@ impl Followers {
         let timeout_ms = if follower.is_live { 2 } else { 1 } * context.options.peer_timeout_ms
             + 2 * context.peers.get_round_trip_ms(id.get_node())
             + 4 * context.peers.get_header(id.get_node()).sync_latency_ms
-            + follower.large_appends.map_or(0, |(_, byte_count)| byte_count / MIN_LINK_BYTES_PER_MS);
+            + follower.large_appends.map_or(0, |(_, byte_count)| byte_count / MIN_STORED_BYTES_PER_MS);
         let stall_ms = measure_stall_ms(&mut follower.stall, progress.matched_index, context.get_now_ms());
         if stall_ms >= timeout_ms {
             follower.timed_out_index = Some(progress.matched_index).filter(|index| *index < last_index);

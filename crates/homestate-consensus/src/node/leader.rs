@@ -1,13 +1,20 @@
 //! The start and the end of a leadership, and the quorum check.
 
 use super::{
-    Message, adapter::Progress, admission::Requests, context::Context, followers::Follower, replica::Replica,
+    Message,
+    adapter::{Progress, ReplicationState},
+    admission::Requests,
+    context::Context,
+    followers::Follower,
+    replica::Replica,
     transfer::Transfer,
 };
 use crate::{METADATA_SHARD, NodeId, ReplicaId, ShardId};
 
 /// A leader steps down if its oldest request waits this long, although a quorum of nodes is reachable.
-const STALL_TIMEOUT_MS: u64 = 5_000;
+pub(super) const STALL_TIMEOUT_MS: u64 = 5_000;
+/// The same for a leader that is not ready, and whose followers store nothing.
+const UNREADY_TIMEOUT_MS: u64 = 60_000;
 
 pub(super) struct Leadership {
     pub term: u64,
@@ -20,7 +27,7 @@ pub(super) struct Leadership {
     pub urgent_until_ms: u64,
     /// The witnesses retain too much log, so proposals are refused.
     pub is_log_full: bool,
-    /// While work is outstanding: the applied index and confirmed round, and when they were first observed.
+    /// While work is outstanding: the applied index and the followers' progress, and when they were first observed.
     stall: Option<((u64, u64), u64)>,
 }
 
@@ -89,7 +96,7 @@ impl Replica {
         };
         self.is_member_ready(id)
             && !self.iter_followers().any(has_timed_out)
-            && context.peers.get_header(id.get_node()).sync_latency_ms < STALL_TIMEOUT_MS
+            && !context.has_hung_disk(id.get_node())
             && (self.shard == METADATA_SHARD || !context.has_full_disk(id.get_node()))
     }
 
@@ -123,13 +130,22 @@ impl Replica {
     pub fn tick_leader(&mut self, context: &mut Context) -> bool {
         let (now_ms, last_index) = (context.get_now_ms(), self.raft.get_last_index());
         let timeout_ms = STALL_TIMEOUT_MS + 2 * self.find_longest_round_trip_ms(context);
+        let voters = || self.iter_followers().filter(|(id, ..)| self.membership.voters.contains(id));
+        let awaits_link = voters().any(|(id, follower, _)| follower.has_append_in_transit(id, context));
+        let awaits_snapshot = voters().any(|(.., progress)| progress.state == ReplicationState::Snapshot);
+        let matched_index_sum = voters().map(|(.., progress)| progress.matched_index).sum();
         let leadership = self.leadership.as_mut().expect("checked by the caller");
         let is_waiting = self.applied_index < last_index || leadership.requests.has_barriers();
         // A leader that is not ready has no requests to fail, and may be sending the snapshot that its quorum needs.
-        let is_timed =
-            is_waiting && leadership.ready_since_ms.is_some() || self.applied_index < self.raft.get_commit_index();
+        let (is_ready, is_applying) =
+            (leadership.ready_since_ms.is_some(), self.applied_index < self.raft.get_commit_index());
+        let is_timed = is_applying || is_waiting && !awaits_link && (is_ready || !awaits_snapshot);
+        let (timeout_ms, replication_progress) = match is_ready || is_applying {
+            true => (timeout_ms, leadership.requests.confirmed_round),
+            false => (UNREADY_TIMEOUT_MS, matched_index_sum),
+        };
         leadership.stall = leadership.stall.filter(|_| is_timed);
-        let progress = (self.applied_index, leadership.requests.confirmed_round);
+        let progress = (self.applied_index, replication_progress);
         let is_stalled = is_timed && measure_stall_ms(&mut leadership.stall, progress, now_ms) > timeout_ms;
         if is_stalled || !self.membership.has_quorum(|voter| context.peers.is_reachable(voter.get_node())) {
             self.step_down(self.get_term(), context);

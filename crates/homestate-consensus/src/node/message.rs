@@ -46,6 +46,12 @@ pub struct Header {
     pub round_trip_ms: Option<u64>,
     /// Counts the sender's live packets to the recipient from 1. It is 0 on another lane, and to a peer that is not known.
     pub packet_number: u64,
+    /// The packet is on [`Lane::Background`].
+    pub is_background: bool,
+    /// Counts the messages that the sender has sent to the recipient on that lane, through this packet.
+    pub background_number: u64,
+    /// The `background_number` of the recipient's last packet on that lane that has arrived.
+    pub received_background_number: u64,
     /// How often the recipient's packets were recently lost on their way to the sender.
     pub recipient_loss_count: u64,
     /// The median of what the sender's peers report as its `recipient_loss_count`.

@@ -43,6 +43,7 @@ mod successor;
 mod surplus;
 mod task;
 mod transfer;
+mod transit;
 mod truncation;
 mod witness;
 
@@ -99,7 +100,7 @@ pub struct Node {
     shard_bytes: BTreeMap<ShardId, u64>,
     router: routing::Router,
     collections: report::Collections,
-    /// `Resign` requests with their deadlines.
+    /// `Resign` requests with their times.
     resignations: Vec<(RequestId, u64)>,
     is_checkpointing: bool,
     published_clock: ClusterClock,
@@ -133,6 +134,7 @@ impl Node {
             health: Default::default(),
             disk_allowance_bytes: None,
             usable_disk_bytes: state_machine.get_usable_disk_bytes(),
+            is_log_oversized: false,
             is_resigning: false,
             has_recreated_group: false,
             has_refused_repair: false,
@@ -246,6 +248,9 @@ impl Node {
         for node in monitored.map(|(node, _)| node).chain(&self.context.peers.closed_port_nodes) {
             self.context.outbox.entry((*node, Lane::Live)).or_default();
         }
+        for node in self.context.peers.iter_delayed_lanes() {
+            self.context.outbox.entry((node, Lane::Background)).or_default();
+        }
     }
 
     fn update_health(&mut self, state_machine: &dyn StateMachine) {
@@ -289,6 +294,11 @@ impl Node {
         if self.context.peers.record_disconnect(node) {
             self.handle_peer_change(node, false);
         }
+    }
+
+    /// More of a packet from `node` has arrived. On a slow link, a large one delays the heartbeats.
+    pub fn handle_partial_packet(&mut self, node: NodeId) {
+        self.context.peers.record_partial_packet(node);
     }
 
     fn handle_peer_change(&mut self, node: NodeId, has_restarted: bool) {

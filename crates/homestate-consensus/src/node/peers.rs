@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use super::{Header, Lane, Time, packet_loss::PacketLoss, round_trip::RoundTrip};
+use super::{Header, Lane, Time, packet_loss::PacketLoss, round_trip::RoundTrip, transit::Transit};
 use crate::{ClusterMap, NodeId, NodeInfo, options::RECONNECT_TIMEOUT_COUNT};
 
 /// A peer that is not needed is forgotten after this many peer timeouts of silence.
@@ -44,6 +44,7 @@ pub(super) struct Peer {
     pub clock_offset_ms: Option<i64>,
     round_trip: RoundTrip,
     packet_loss: PacketLoss,
+    transit: Transit,
     sent_packet_count: u64,
     is_needed: bool,
     /// The last live header to it said so. Without one that revokes that, it would report this node as lost.
@@ -196,7 +197,9 @@ impl Peers {
             }
         } else {
             (peer.packet_loss, peer.stall_memory_ms) = (PacketLoss::default(), 0);
+            peer.transit.received_number = 0;
         }
+        peer.transit.record_packet(&header, header.recipient_boot_id == boot_id);
         if header.packet_number > 0 {
             peer.packet_loss.record_packet(header.packet_number, header.sent_ms, time.monotonic_ms);
         }
@@ -213,6 +216,40 @@ impl Peers {
             _ => {}
         }
         (was_reachable != header.is_receiving).then_some(header.is_receiving)
+    }
+
+    /// It postpones a timeout, and ends none: only a header says whether the peer receives.
+    pub fn record_partial_packet(&mut self, node: NodeId) {
+        if let Some(peer) = self.table.get_mut(&node).filter(|peer| !peer.is_unreachable) {
+            peer.silence_ms = 0;
+        }
+    }
+
+    /// Returns the number of the next message to `node` on the background lane.
+    pub fn number_background_message(&mut self, node: NodeId) -> u64 {
+        self.table.get_mut(&node).map_or(0, |peer| {
+            peer.transit.queued_number += 1;
+            peer.transit.queued_number
+        })
+    }
+
+    /// Whether a slow link still holds the background message `number`, so that its timeout must not run.
+    pub fn is_in_transit(&self, node: NodeId, number: u64) -> bool {
+        self.table.get(&node).is_some_and(|peer| self.is_lane_delayed(peer) && peer.transit.may_arrive(number))
+    }
+
+    /// Whether `node` has sent background messages that have yet to arrive.
+    pub fn has_incoming_transit(&self, node: NodeId) -> bool {
+        let peer = self.table.get(&node).filter(|peer| !peer.is_unreachable);
+        peer.is_some_and(|peer| peer.header.background_number > peer.transit.received_number)
+    }
+
+    fn is_lane_delayed(&self, peer: &Peer) -> bool {
+        peer.is_monitored() && !peer.is_unreachable && peer.transit.is_delayed(self.timeout_ms / 2)
+    }
+
+    pub fn iter_delayed_lanes(&self) -> impl Iterator<Item = NodeId> {
+        self.table.iter().filter(|(_, peer)| self.is_lane_delayed(peer)).map(|(node, _)| *node)
     }
 
     /// Call it after [`Self::record_packet`].
@@ -248,6 +285,7 @@ impl Peers {
         let is_congested = memories_ms().max() > memories_ms().min().map(|memory_ms| memory_ms + self.timeout_ms);
         self.table.retain(|node, peer| {
             peer.silence_ms += elapsed_ms;
+            peer.transit.advance_time(elapsed_ms);
             peer.stall_memory_ms = peer.stall_memory_ms.saturating_sub(elapsed_ms);
             peer.is_congested = is_congested && peer.stall_memory_ms > 0;
             peer.unreachable_ms = if peer.is_unreachable { peer.unreachable_ms + elapsed_ms } else { 0 };
@@ -316,7 +354,10 @@ impl Peers {
     }
 
     /// Completes `header` with the fields that depend on the recipient.
-    pub fn address_header(&mut self, node: NodeId, lane: Lane, header: Header) -> Header {
+    pub fn address_header(&mut self, node: NodeId, lane: Lane, message_count: usize, header: Header) -> Header {
+        if let Some(Peer { transit, .. }) = self.table.get_mut(&node).filter(|_| lane == Lane::Background) {
+            transit.sent_number = transit.queued_number.min(transit.sent_number + message_count as u64);
+        }
         let packet_number = self.table.get_mut(&node).filter(|_| lane == Lane::Live).map_or(0, |peer| {
             peer.is_asked_for_heartbeats = peer.is_needed;
             peer.sent_packet_count += 1;
@@ -325,6 +366,9 @@ impl Peers {
         let peer = self.table.get(&node);
         Header {
             packet_number,
+            is_background: lane == Lane::Background,
+            background_number: peer.map_or(0, |peer| peer.transit.sent_number),
+            received_background_number: peer.map_or(0, |peer| peer.transit.received_number),
             recipient_loss_count: peer.map_or(0, |peer| peer.packet_loss.get_count()),
             recipient_boot_id: peer.map_or(0, |peer| peer.header.boot_id),
             is_receiving: peer.is_none_or(|peer| !peer.is_monitored() || !peer.has_timed_out(self.timeout_ms)),

@@ -73,6 +73,10 @@ impl<'a> MembershipPlanner<'a> {
             && (self.membership.is_witness(voter) || has_copies())
     }
 
+    pub fn may_remove_surplus_voter(&self, voter: ReplicaId) -> bool {
+        self.may_remove_voter(voter, (self.membership.iter_full_voters().count() - 1).min(2))
+    }
+
     /// The changes that respond to silent members. They need no current map. `spare_nodes` may host witnesses.
     pub fn plan_outage_change(&self, spare_nodes: &[NodeId]) -> Option<MembershipChange> {
         let membership = self.membership;
@@ -176,7 +180,7 @@ impl<'a> MembershipPlanner<'a> {
         if full_count > self.targets.len() {
             // A leader never removes itself: it is not a target, so it transfers leadership first.
             let surplus = self.list_surplus_voters().into_iter();
-            let removable = surplus.filter(|voter| self.may_remove_voter(*voter, (full_count - 1).min(2)));
+            let removable = surplus.filter(|voter| self.may_remove_surplus_voter(*voter));
             return removable.min_by_key(|voter| is_ready(*voter)).map(MembershipChange::Remove);
         }
         let is_useful = |learner: ReplicaId| self.is_target(learner) || full_count < self.targets.len();

@@ -12,8 +12,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 
 use super::{
-    Lane, Message, Output, RepairChunk, RepairRequest, Task, TaskResult, context::Context, replica::Replica,
-    replicas::Replicas, snapshot::SnapshotReceiver,
+    Message, Output, RepairChunk, RepairRequest, Task, TaskResult, context::Context, replica::Replica,
+    replicas::Replicas, snapshot::SnapshotReceiver, transit::MAX_TRANSIT_MS,
 };
 use crate::{NodeId, NodeState, ReplicaId, ShardId};
 
@@ -56,6 +56,15 @@ struct Outgoing {
     progress_ms: u64,
 }
 
+struct SentChunk {
+    recipient: NodeId,
+    offset: u64,
+    /// See [`super::transit`].
+    number: u64,
+    /// When it was sent, or last in transit.
+    time_ms: u64,
+}
+
 #[derive(Default)]
 struct Attempts {
     count: usize,
@@ -72,6 +81,8 @@ pub(super) struct Repairs {
     /// By transfer id, as is `outgoing`.
     incoming: BTreeMap<u64, Incoming>,
     outgoing: BTreeMap<u64, Outgoing>,
+    /// The last chunk that was sent of each transfer, which may have ended.
+    sent_chunks: BTreeMap<u64, SentChunk>,
     attempts: BTreeMap<(ShardId, u64), Attempts>,
 }
 
@@ -88,9 +99,15 @@ impl Repairs {
     pub fn tick_repairs(&mut self, receiver: &SnapshotReceiver, replicas: &Replicas, context: &mut Context) {
         let now_ms = context.get_now_ms();
         let is_expired = |progress_ms: u64| now_ms - progress_ms > TRANSFER_TIMEOUT_MS;
-        for (transfer_id, _) in
-            self.outgoing.extract_if(.., |_, outgoing| !outgoing.is_task_running && is_expired(outgoing.progress_ms))
-        {
+        self.sent_chunks.retain(|_, chunk| {
+            if context.peers.is_in_transit(chunk.recipient, chunk.number) {
+                chunk.time_ms = now_ms;
+            }
+            !is_expired(chunk.time_ms)
+        });
+        for (transfer_id, _) in self.outgoing.extract_if(.., |transfer_id, outgoing| {
+            !outgoing.is_task_running && is_expired(outgoing.progress_ms) && !self.sent_chunks.contains_key(transfer_id)
+        }) {
             context.outputs.push(Output::Task(Task::CloseTransfer { transfer_id }));
         }
         self.attempts.retain(|part, _| context.health.damaged_parts.contains(part));
@@ -100,6 +117,12 @@ impl Repairs {
             let attempts = self.attempts.entry((incoming.shard, incoming.part)).or_default();
             let has_expired = match incoming.phase {
                 Phase::Beginning | Phase::Writing { .. } => false,
+                Phase::Requesting { .. }
+                    if context.peers.has_incoming_transit(incoming.source)
+                        && now_ms - incoming.progress_ms < MAX_TRANSIT_MS =>
+                {
+                    false
+                }
                 Phase::Requesting { .. } if incoming.offset == 0 => {
                     now_ms - incoming.progress_ms
                         > TRANSFER_TIMEOUT_MS << attempts.expiry_count.min(MAX_TIMEOUT_DOUBLING_COUNT)
@@ -231,6 +254,10 @@ impl Repairs {
     ) {
         let RepairRequest { transfer_id, shard, part, recipient, min_index, offset } = request;
         let now_ms = context.get_now_ms();
+        let sent_chunk = self.sent_chunks.get(&transfer_id).filter(|chunk| chunk.offset == offset);
+        if sent_chunk.is_some_and(|chunk| context.peers.is_in_transit(from, chunk.number)) {
+            return;
+        }
         if let Some(outgoing) = self.outgoing.get_mut(&transfer_id) {
             if outgoing.recipient == from && !std::mem::replace(&mut outgoing.is_task_running, true) {
                 outgoing.progress_ms = now_ms;
@@ -374,7 +401,7 @@ impl Repairs {
             }
             (TaskResult::PartAbsent { .. }, _) => {
                 // It shares the lane of the refusal, which ends the transfer.
-                context.send_on_lane(recipient, Lane::Background, Message::RepairSourceDamaged { transfer_id });
+                context.send_in_background(recipient, Message::RepairSourceDamaged { transfer_id });
                 Message::RepairRefusal { transfer_id }
             }
             _ => Message::RepairRefusal { transfer_id },
@@ -384,6 +411,8 @@ impl Repairs {
             self.outgoing.remove(&transfer_id);
             context.outputs.push(Output::Task(Task::CloseTransfer { transfer_id }));
         }
-        context.send_on_lane(recipient, Lane::Background, message);
+        let offset = if let Message::RepairChunk(chunk) = &message { Some(chunk.offset) } else { None };
+        let (number, time_ms) = (context.send_in_background(recipient, message), context.get_now_ms());
+        self.sent_chunks.extend(offset.map(|offset| (transfer_id, SentChunk { recipient, offset, number, time_ms })));
     }
 }

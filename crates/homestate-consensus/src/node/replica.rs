@@ -6,11 +6,11 @@
 use std::ops::RangeInclusive;
 
 use super::{
-    Lane, LogEntry, LogPosition, Membership, Message, Output, RaftMessage, RaftMessageKind, ReplicaRecord,
-    ReplicaState, StoredReplica, WalOperation,
+    LogEntry, LogPosition, Membership, Message, Output, RaftMessage, RaftMessageKind, ReplicaRecord, ReplicaState,
+    StoredReplica, WalOperation,
     adapter::{ENTRY_OVERHEAD_BYTES, Log, RaftGroup, Role},
     context::Context,
-    disk_space::claim_disk_space,
+    disk_space::{claim_disk_space, is_refusing_entries},
     election::Election,
     followers::{Followers, LIVE_WINDOW},
     leader::Leadership,
@@ -186,8 +186,7 @@ impl Replica {
         match kind {
             RaftMessageKind::Append => {
                 let payload_bytes = message.get_payload_bytes();
-                let is_full = context.health.is_disk_full && self.shard != METADATA_SHARD
-                    || context.wal.queued_bytes > MAX_WAL_QUEUE_BYTES;
+                let is_full = is_refusing_entries(self, context) || context.wal.queued_bytes > MAX_WAL_QUEUE_BYTES;
                 if is_full && payload_bytes > 0 || context.health.is_backlogged && payload_bytes > SMALL_APPEND_BYTES {
                     return;
                 }
@@ -333,8 +332,8 @@ impl Replica {
             context.send_after_write(write_sequence, node, Message::Raft(message));
         } else if !is_large && self.membership.has_quorum(|voter| self.is_member_ready(voter)) {
             self.followers.queue_catch_up_append(message, context);
-        } else {
-            context.send_on_lane(node, Lane::Background, Message::Raft(message));
+        } else if let Some(follower) = self.followers.by_id.get_mut(&message.to) {
+            follower.send_in_background(message, context);
         }
     }
 

@@ -168,6 +168,12 @@ impl Node {
             sync_latency_ms: context.wal.get_latency_ms(context.get_now_ms()),
             replicas: self.replicas.values().map(|replica| build_status(replica, &self.shard_bytes, context)).collect(),
             usable_disk_bytes: context.usable_disk_bytes,
+            unreachable_nodes: context
+                .peers
+                .list_monitored()
+                .into_iter()
+                .filter(|node| !context.peers.is_reachable(*node))
+                .collect(),
             repair_deferrals: self.dead_nodes.list_deferrals(),
         }
     }

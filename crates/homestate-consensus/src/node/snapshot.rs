@@ -8,7 +8,7 @@ use bytes::Bytes;
 
 use super::{
     LogPosition, Message, Node, Output, ReplicaRecord, SnapshotHeader, SnapshotProgress, Task, TaskResult,
-    context::Context, replica::Replica, replicas::Replicas,
+    context::Context, replica::Replica, replicas::Replicas, transit::MAX_TRANSIT_MS,
 };
 use crate::{METADATA_SHARD, NodeId, ReplicaId, ShardId};
 
@@ -76,8 +76,11 @@ impl SnapshotReceiver {
 
     pub fn expire_incoming(&mut self, context: &mut Context) {
         let now_ms = context.get_now_ms();
-        let is_expired =
-            |incoming: &Incoming| !incoming.is_task_running() && now_ms - incoming.progress_ms > TRANSFER_TIMEOUT_MS;
+        let is_expired = |incoming: &Incoming| {
+            let is_delayed = context.peers.has_incoming_transit(incoming.sender);
+            let timeout_ms = if is_delayed { MAX_TRANSIT_MS } else { TRANSFER_TIMEOUT_MS };
+            !incoming.is_task_running() && now_ms - incoming.progress_ms > timeout_ms
+        };
         for (_, incoming) in self.incoming.extract_if(.., |_, incoming| is_expired(incoming)) {
             context.outputs.push(Output::Task(Task::CloseTransfer { transfer_id: incoming.header.transfer_id }));
         }

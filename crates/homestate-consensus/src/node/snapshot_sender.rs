@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 
 use super::{
-    Lane, LogPosition, Message, Output, SnapshotHeader, SnapshotProgress, Task,
+    LogPosition, Message, Output, SnapshotHeader, SnapshotProgress, Task,
     adapter::{Progress, ReplicationState},
     context::Context,
     followers::Follower,
@@ -26,6 +26,9 @@ use crate::{METADATA_SHARD, ReplicaId, ShardId};
 
 /// The time between two offers to a follower that is short of disk space.
 const OFFER_INTERVAL_MS: u64 = 10_000;
+
+/// A recipient may take this long to store one chunk, unless the leader is short of room for what the transfer retains.
+const MAX_BUSY_MS: u64 = 3_600_000;
 
 struct Outgoing {
     shard: ShardId,
@@ -43,9 +46,22 @@ struct Outgoing {
     /// The time from which the chunk at `offset` is due, for the first time or again.
     next_send_ms: u64,
     progress_ms: u64,
+    /// When the recipient last said that it is still storing a chunk.
+    busy_ms: u64,
+    /// The [number](super::transit) of the last chunk that was sent, and when.
+    last_chunk: (u64, u64),
 }
 
 impl Outgoing {
+    /// A transfer retains the log and the files that were replaced since its start, whatever their size.
+    fn has_expired(&self, context: &Context) -> bool {
+        let (now_ms, node) = (context.get_now_ms(), self.recipient.get_node());
+        let is_short = context.is_log_oversized || context.disk_allowance_bytes.is_some();
+        let is_busy = !is_short && now_ms - self.busy_ms <= TRANSFER_TIMEOUT_MS;
+        let timeout_ms = if is_busy { MAX_BUSY_MS } else { TRANSFER_TIMEOUT_MS };
+        !self.is_task_running && now_ms - self.progress_ms > timeout_ms || is_short && context.has_hung_disk(node)
+    }
+
     fn get_read_offset(&self) -> u64 {
         self.sent_ends.back().copied().unwrap_or(self.offset)
     }
@@ -76,6 +92,7 @@ fn find_snapshot_recipient(leader: &Replica, sender: &SnapshotSender, context: &
             && !leader.membership.is_witness(*id)
             && progress.state != ReplicationState::Snapshot
             && context.peers.is_reachable(id.get_node())
+            && !context.has_hung_disk(id.get_node())
             && offer_ms.is_none_or(|offer_ms| context.get_now_ms() >= offer_ms)
     };
     leader.iter_followers().find(needs_snapshot).map(|(id, _, _)| id)
@@ -158,6 +175,8 @@ impl SnapshotSender {
             is_task_running: true,
             next_send_ms: now_ms,
             progress_ms: now_ms,
+            busy_ms: 0,
+            last_chunk: (0, now_ms),
         };
         self.outgoing.insert(transfer_id, outgoing);
         if shard == METADATA_SHARD {
@@ -171,15 +190,24 @@ impl SnapshotSender {
     fn advance_outgoing(&mut self, transfer_id: u64, replicas: &mut Replicas, context: &mut Context) {
         let (now_ms, outgoing) = (context.get_now_ms(), &self.outgoing[&transfer_id]);
         let is_current = |replica: &Replica| is_sending_snapshot(replica, outgoing.recipient, outgoing.term);
-        let is_expired = !outgoing.is_task_running && now_ms - outgoing.progress_ms > TRANSFER_TIMEOUT_MS;
-        if is_expired || !replicas.get(&outgoing.shard).is_some_and(is_current) {
+        if outgoing.has_expired(context) || !replicas.get(&outgoing.shard).is_some_and(is_current) {
             tracing::warn!(shard = outgoing.shard, recipient = outgoing.recipient.get_node(), "abandoning a snapshot");
+            if let Some(replica) = replicas.get_mut(&outgoing.shard).filter(|replica| is_current(replica)) {
+                replica.followers.by_id.entry(outgoing.recipient).and_modify(|follower| follower.retention = None);
+            }
             return self.close_outgoing(transfer_id, replicas, context);
         }
         if outgoing.is_task_running || !context.peers.is_reachable(outgoing.recipient.get_node()) {
             return;
         }
         let outgoing = self.outgoing.get_mut(&transfer_id).expect("indexed above");
+        let (number, sent_ms) = outgoing.last_chunk;
+        if !outgoing.sent_ends.is_empty() && context.peers.is_in_transit(outgoing.recipient.get_node(), number) {
+            // A recipient without a slot drops the first chunk, whose copies must leave the link to the other transfers.
+            let backoff_ms = if outgoing.offset == 0 { (now_ms - sent_ms).min(TRANSFER_TIMEOUT_MS / 4) } else { 0 };
+            outgoing.next_send_ms = generate_resend_time_ms(outgoing.recipient, context) + 2 * backoff_ms;
+            outgoing.progress_ms = now_ms;
+        }
         if now_ms >= outgoing.next_send_ms && !outgoing.sent_ends.is_empty() {
             (outgoing.sent_ends, outgoing.is_window_open) = (VecDeque::new(), false);
         }
@@ -249,7 +277,7 @@ impl SnapshotSender {
                 outgoing.next_send_ms = context.get_now_ms();
                 self.advance_outgoing(transfer_id, replicas, context);
             }
-            SnapshotProgress::Busy => outgoing.progress_ms = context.get_now_ms(),
+            SnapshotProgress::Busy => outgoing.busy_ms = context.get_now_ms(),
             SnapshotProgress::Offset(_) | SnapshotProgress::SlotFree => {}
         }
     }
@@ -294,7 +322,8 @@ impl SnapshotSender {
         outgoing.sent_ends.push_back(offset + data.len() as u64);
         let header = Box::new(outgoing.header.clone().expect("chunks are read from an open snapshot"));
         let message = Message::SnapshotChunk { header, offset, data };
-        context.send_on_lane(outgoing.recipient.get_node(), Lane::Background, message);
+        outgoing.last_chunk =
+            (context.send_in_background(outgoing.recipient.get_node(), message), context.get_now_ms());
     }
 
     /// `None` if the log or the membership has moved past `index`.

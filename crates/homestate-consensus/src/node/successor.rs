@@ -1,6 +1,8 @@
 //! Which voter should lead: the preferred node, unless it has a slow or full disk, a slow or lossy network, or a cut link.
 
-use super::{context::Context, peers::get_peer_bit, planner::MembershipPlanner, replica::Replica};
+use super::{
+    context::Context, leader::STALL_TIMEOUT_MS, peers::get_peer_bit, planner::MembershipPlanner, replica::Replica,
+};
 use crate::{NodeId, ReplicaId};
 
 /// A leader's sync latency, round trip or loss count must be this many times a peer's to count as slow.
@@ -16,8 +18,12 @@ pub(super) struct Successor {
 
 /// The nodes of the preferred zones come first. A voter that is no target counts if it is in such a zone and cannot
 /// leave yet, or if `leader` is the one that must leave.
-fn list_preferred_leaders(leader: &Replica, targets: &[NodeId], context: &Context) -> Vec<NodeId> {
-    let surplus = MembershipPlanner::new(leader, targets, context).list_surplus_voters();
+fn list_preferred_leaders(
+    leader: &Replica,
+    targets: &[NodeId],
+    surplus: &[ReplicaId],
+    context: &Context,
+) -> Vec<NodeId> {
     let zones = context.map.list_leader_zones(context.map.get_placements().get_rule(leader.shard));
     let is_preferred = |node: &NodeId| context.map.get_node(*node).is_some_and(|info| zones.contains(&info.zone));
     let remaining = leader.membership.iter_full_voters().filter(|voter| !surplus.contains(voter));
@@ -29,7 +35,9 @@ fn list_preferred_leaders(leader: &Replica, targets: &[NodeId], context: &Contex
 
 /// The full voter that should lead instead of `leader`.
 pub(super) fn select_successor(leader: &Replica, targets: &[NodeId], context: &Context) -> Option<Successor> {
-    let preferred_nodes = list_preferred_leaders(leader, targets, context);
+    let planner = MembershipPlanner::new(leader, targets, context);
+    let surplus = planner.list_surplus_voters();
+    let preferred_nodes = list_preferred_leaders(leader, targets, &surplus, context);
     let get_rank =
         |voter: ReplicaId| preferred_nodes.iter().position(|node| *node == voter.get_node()).unwrap_or(usize::MAX);
     let accepts_leadership = |voter: ReplicaId| context.peers.get_header(voter.get_node()).accepts_leadership;
@@ -39,11 +47,17 @@ pub(super) fn select_successor(leader: &Replica, targets: &[NodeId], context: &C
         let voter = ready.min_by_key(|voter| (!accepts_leadership(*voter), get_rank(*voter)))?;
         return Some(Successor { voter, is_urgent: true });
     }
+    let is_fit = context.accepts_leadership() && context.wal.get_latency_ms(context.get_now_ms()) < STALL_TIMEOUT_MS;
     let evaluate = |voter: ReplicaId| {
         let Comparison { is_healthy, is_urgent } = compare_health(leader, voter.get_node(), context);
-        (is_urgent || is_healthy && get_rank(voter) < get_rank(leader.id)).then_some(Successor { voter, is_urgent })
+        // Only the next leader can remove this one, so it takes over however slow it is, and then keeps the shard.
+        let may_replace = is_healthy || surplus == [leader.id] && leader.can_member_append(voter, context);
+        let is_leaving = surplus.contains(&voter) && planner.may_remove_surplus_voter(voter) && is_fit;
+        (!is_leaving && (is_urgent || may_replace && get_rank(voter) < get_rank(leader.id)))
+            .then_some((!is_urgent && !is_healthy, Successor { voter, is_urgent }))
     };
-    ready.filter(|voter| accepts_leadership(*voter)).filter_map(evaluate).min_by_key(|next| get_rank(next.voter))
+    let candidates = ready.filter(|voter| accepts_leadership(*voter)).filter_map(evaluate);
+    candidates.min_by_key(|(is_slow, next)| (*is_slow, get_rank(next.voter))).map(|(_, next)| next)
 }
 
 /// The gap between the thresholds of the two fields prevents leadership from oscillating.

@@ -1,6 +1,8 @@
 //! Log truncation behind the state machine's durable index.
 
-use super::{Node, Output, Task, context::Context, replica::Replica, witness::update_retention};
+use super::{
+    Node, Output, Task, adapter::ReplicationState, context::Context, replica::Replica, witness::update_retention,
+};
 use crate::{METADATA_SHARD, ShardId};
 
 /// A node that has applied nothing for this long requests a checkpoint, so that its log empties.
@@ -36,7 +38,9 @@ fn get_unneeded_index(replica: &Replica, node_log_bytes: u64, context: &Context)
         return if is_unneeded { max_index } else { expired_index.min(max_index) };
     }
     let needed = replica.iter_followers().filter_map(|(id, follower, progress)| {
-        if let Some(retention) = follower.retention.filter(|_| !context.health.is_disk_full) {
+        // A transfer ends before its log does.
+        let is_hung = context.has_hung_disk(id.get_node()) && progress.state != ReplicationState::Snapshot;
+        if let Some(retention) = follower.retention.filter(|_| !context.health.is_disk_full && !is_hung) {
             return Some(retention.index.max(progress.matched_index));
         }
         let factor = if context.peers.is_reachable(id.get_node()) { CATCH_UP_FACTOR } else { 1 };
@@ -52,6 +56,7 @@ impl Node {
         let context = &mut self.context;
         update_retention(&mut self.replicas, context);
         let node_log_bytes = self.replicas.values().map(|replica| replica.raft.get_log().total_bytes).sum();
+        context.is_log_oversized = node_log_bytes > context.options.retained_log_bytes.saturating_mul(CATCH_UP_FACTOR);
         let mut has_volatile_entries = false;
         let damaged_entries = context.log_reader.take_damaged_entries();
         for (&shard, replica) in &mut self.replicas.by_shard {

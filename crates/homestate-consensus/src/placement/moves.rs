@@ -12,7 +12,8 @@ pub(crate) const MOVED_SHARDS_RECORD: &str = "moved_shards";
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct MovedShard {
-    /// Active nodes, as many as the lines give the shard and in as many regions and zones.
+    /// Active nodes, as many as the lines give the shard and in as many regions and zones. While a node is down, those of a
+    /// pin stay as they were, and the layout has their temporary replacements.
     targets: Vec<NodeId>,
     /// An operator has chosen `targets`, and the balancer leaves them alone.
     is_pinned: bool,
@@ -40,9 +41,21 @@ impl ClusterMap {
     pub fn get_layout(&self) -> Layout {
         let mut layout = self.get_line_layout();
         for (shard, moved) in self.list_moved_shards() {
-            layout.targets[shard as usize] = moved.targets;
+            let (line_targets, rule) = (layout.get_targets(shard), layout.placements.get_rule(shard));
+            if !moved.is_pinned || !self.has_down_node() {
+                layout.targets[shard as usize] = moved.targets;
+                continue;
+            }
+            let targets = self.replace_inactive_targets(&moved.targets, line_targets, rule);
+            if self.check_targets(&targets, line_targets, rule).is_ok() {
+                layout.targets[shard as usize] = targets;
+            }
         }
         layout
+    }
+
+    fn has_down_node(&self) -> bool {
+        self.nodes.values().any(|record| record.state == NodeState::Down)
     }
 
     /// Fails with the reason unless `rule` allows `targets`, and they are as tolerant of failures as `line_targets`.
@@ -115,6 +128,9 @@ impl ClusterMap {
         moved_shards.retain(|&shard, moved| {
             let (old_targets, line_targets) = (previous.get_targets(shard), layout.get_targets(shard));
             let rule = layout.placements.get_rule(shard);
+            if moved.is_pinned && self.has_down_node() {
+                return true;
+            }
             if moved.is_pinned {
                 moved.targets = self.replace_inactive_targets(&moved.targets, line_targets, rule);
             }

@@ -15,6 +15,7 @@ use crate::driver::wal::Wal;
 const WRITE_RETRY_INTERVAL_MS: u64 = 200;
 
 #[derive(Clone)]
+#[expect(clippy::large_enum_variant, reason = "nearly all are packets, which a box would cost an allocation")]
 pub(super) enum Event {
     Packet(NodeId, Packet),
     Disconnect(NodeId),

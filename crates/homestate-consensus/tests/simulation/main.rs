@@ -19,6 +19,7 @@ mod regions;
 mod returning_nodes;
 mod rollbacks;
 mod scale;
+mod slow_faults;
 mod stale_maps;
 mod surplus;
 mod two_voters;

@@ -565,3 +565,25 @@ fn repeated_erasure_keeps_a_concurrent_put_also_after_a_leader_change() {
     let item = cloud.log.get_item("health/weight").unwrap();
     assert!(item.is_conflict() && item.iter_values().eq(["value"]), "{item:?}");
 }
+
+#[test]
+fn no_household_is_created_without_disk_space_or_inodes_and_a_retry_is_answered() {
+    use homestate_authority::{EXISTING_HOUSEHOLDS_ALLOWANCE_BYTES, SYSTEM_ALLOWANCE_BYTES};
+    let mut cloud = Cloud { authority: Authority::new(EpochId(77)), log: MemoryLog::default() };
+    cloud.authority.open_session(OPERATOR, Principal::for_cloud(Role::Owner));
+    let mut create_household = |shard_allowance_bytes: u64| {
+        cloud.authority.set_disk_allowance(Some(shard_allowance_bytes + SYSTEM_ALLOWANCE_BYTES));
+        let (name, time_zone) = ("home".to_owned(), "UTC".to_owned());
+        let request = membership::Request::CreateHousehold { name, external_id: None, time_zone, setup: vec![] };
+        match cloud
+            .exchange_messages(OPERATOR, [Message::Request { id: 1, request: Request::Membership(request) }])
+            .pop()
+        {
+            Some(Message::Response { result: Ok(_), .. }) => true,
+            Some(Message::Response { result: Err(Error::QuotaExceeded(_)), .. }) => false,
+            reply => panic!("{reply:?}"),
+        }
+    };
+    let allowances = [0, EXISTING_HOUSEHOLDS_ALLOWANCE_BYTES, 1000, 0, EXISTING_HOUSEHOLDS_ALLOWANCE_BYTES];
+    assert_eq!(allowances.map(&mut create_household), [false, false, true, true, true]);
+}

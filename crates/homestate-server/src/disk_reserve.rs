@@ -13,6 +13,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
+    thread::JoinHandle,
     time::Duration,
 };
 
@@ -164,7 +165,7 @@ fn compute_limits(space: FreeSpace, inodes: Option<FreeInodes>) -> (Option<u64>,
 }
 
 /// Follows the free space of the data directory on a thread of its own, because a file system may answer slowly.
-pub(crate) fn start_disk_monitor(node: &Arc<Node>) -> io::Result<()> {
+pub(crate) fn start_disk_monitor(node: &Arc<Node>) -> io::Result<JoinHandle<()>> {
     let node = node.clone();
     let monitor = move || loop {
         let margin_ms = update_own_allowance(&node).unwrap_or_else(|error| {
@@ -174,7 +175,7 @@ pub(crate) fn start_disk_monitor(node: &Arc<Node>) -> io::Result<()> {
         let interval_ms = margin_ms.clamp(MIN_POLL_INTERVAL_MS, MAX_POLL_INTERVAL_MS);
         std::thread::sleep(Duration::from_millis(interval_ms));
     };
-    std::thread::Builder::new().name("disk-space".to_owned()).spawn(monitor).map(drop)
+    std::thread::Builder::new().name("disk-space".to_owned()).spawn(monitor)
 }
 
 /// Returns the time in which writes cannot reach a reserve.

@@ -26,7 +26,7 @@ struct JoinSecret {
 pub struct JoinOptions {
     pub secret_file: PathBuf,
     pub data_directory: PathBuf,
-    /// Replaces the zone in the secret.
+    /// Replaces the zone in the secret, and its region only if it names one.
     pub zone: Option<String>,
     /// A TOML file with fields of `node.toml`, which replace those in the secret.
     pub settings_file: Option<PathBuf>,
@@ -57,12 +57,19 @@ pub fn load_join_secret(options: &JoinOptions) -> Result<(Config, NodeSecrets)> 
     let mut config = apply_settings(&config, settings).with_context(|| format!("{} is invalid", source.display()))?;
     if let Some(zone) = &options.zone {
         check_zone(zone)?;
-        config.node.zone = zone.clone();
+        config.node.zone = replace_zone(&config.node.zone, zone);
     }
     config.data_directory = std::path::absolute(&options.data_directory)?;
     config.credentials_directory = std::path::absolute(secret_file)?;
     secrets.check_identity(config.node.id).with_context(|| format!("{} is invalid", secret_file.display()))?;
     Ok((config.resolve_paths(source)?, secrets))
+}
+
+fn replace_zone(previous: &str, zone: &str) -> String {
+    match previous.split_once('/') {
+        Some((region, _)) if !zone.contains('/') => format!("{region}/{zone}"),
+        _ => zone.to_owned(),
+    }
 }
 
 /// A table of `settings` is merged into its counterpart, except `webhooks`, from which a target must be removable.
@@ -78,4 +85,15 @@ fn apply_settings(config: &str, settings: toml::Table) -> Result<Config> {
         }
     }
     Ok(fields.try_into()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn zone_without_a_region_keeps_the_previous_region() {
+        let zones = [("eu/a", "b"), ("eu/a", "us/b"), ("a", "b")].map(|(previous, zone)| replace_zone(previous, zone));
+        assert_eq!(zones, ["eu/b", "us/b", "b"]);
+    }
 }

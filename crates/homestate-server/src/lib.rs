@@ -44,6 +44,7 @@ mod settings;
 mod sign_in;
 mod simulation;
 pub mod state_machine;
+mod supervisor;
 pub mod test_controls;
 mod trust;
 

@@ -59,6 +59,7 @@ pub struct Node {
     pub(crate) http_forwarder: HttpForwarder,
     pub(crate) forwarded_routes: crate::http::ForwardedRoutes,
     pub(crate) test_controls: Option<Arc<ActiveTestControls>>,
+    pub(crate) supervisor: crate::supervisor::Supervisor,
 }
 
 impl Node {

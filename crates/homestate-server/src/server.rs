@@ -1,7 +1,8 @@
 //! Starts a node, runs it until a signal or a fatal error, and shuts it down.
 
 use std::{
-    net::{Ipv6Addr, SocketAddr},
+    collections::{BTreeMap, BTreeSet},
+    net::{IpAddr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket},
     sync::{Arc, atomic::AtomicBool},
     time::Duration,
 };
@@ -79,6 +80,7 @@ async fn run_node(config: Config, secrets: NodeSecrets, worker_count: usize) -> 
         _ = interrupt.recv() => {}
         _ = terminate.recv() => {}
         () = node.consensus.wait_until_stopped() => bail!("consensus stopped after a fatal error; see the log"),
+        () = node.supervisor.wait_for_panic() => bail!("a task of the node panicked; see the log"),
     }
     tracing::info!("waiting for the load balancer and for running webhooks; a second signal skips that");
     tokio::select! {
@@ -107,6 +109,19 @@ fn build_initial_map(config: &Config) -> Result<ClusterMap> {
     let mut map = ClusterMap::new(nodes, config.cluster.initial_shard_count, config.cluster.replication_factor)?;
     map.revoke_nodes(config.cluster.revoked_nodes.iter().copied());
     Ok(map)
+}
+
+fn resolve_host(host: &str) -> Vec<IpAddr> {
+    (host, 0).to_socket_addrs().into_iter().flatten().map(|address| address.ip()).collect()
+}
+
+/// 0.0.0.0 stands for every interface, and accepts no IPv6 connection, whereas `::` accepts both. A name may get its
+/// addresses only once the node is ready.
+fn select_listen_ip(configured_ip: IpAddr, list_host_ips: impl FnOnce() -> Vec<IpAddr>) -> IpAddr {
+    let needs_ipv6 = configured_ip.is_unspecified()
+        && !list_host_ips().iter().any(IpAddr::is_ipv4)
+        && UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)).is_ok();
+    if needs_ipv6 { Ipv6Addr::UNSPECIFIED.into() } else { configured_ip }
 }
 
 /// Dropping the returned tasks closes the listeners.
@@ -138,10 +153,11 @@ fn start_node(config: Config, secrets: NodeSecrets, worker_count: usize) -> Resu
         announcements::write_initial_placement(&config);
     }
 
+    let hosts = BTreeSet::from_iter(config.node.list_addresses().into_iter().map(get_host));
+    let listen_ips: BTreeMap<_, _> =
+        hosts.into_iter().map(|host| (host, select_listen_ip(config.listen_ip, || resolve_host(host)))).collect();
     let bind = |address: &str, port_offset: u16| {
-        // 0.0.0.0 stands for every interface, and does not accept IPv6 connections.
-        let needs_ipv6 = config.listen_ip.is_unspecified() && get_host(address).parse::<Ipv6Addr>().is_ok();
-        let listen_ip = if needs_ipv6 { Ipv6Addr::UNSPECIFIED.into() } else { config.listen_ip };
+        let listen_ip = listen_ips[get_host(address)];
         let port = parse_port(address)?.checked_add(port_offset);
         let local_address = SocketAddr::new(listen_ip, port.context("the PROXY protocol's port is above 65535")?);
         listener::bind_listener(local_address).with_context(|| format!("cannot listen on {local_address}"))
@@ -220,29 +236,37 @@ fn start_node(config: Config, secrets: NodeSecrets, worker_count: usize) -> Resu
         storage,
         session_forwarder: SessionForwarder::new(executor.clone(), proxy_connector),
         test_controls,
+        supervisor: Default::default(),
     });
-    start_disk_monitor(&node)?;
-    tokio::spawn(crate::bootstrap::consume_marker(node.clone()));
-    tokio::spawn(release_lost_shards(node.clone()));
-    tokio::spawn(outbox::sweep_shards(node.clone()));
-    tokio::spawn(crate::archive::supervise_archive(node.clone()));
-    tokio::spawn(crate::events::follow_progress(node.clone()));
-    tokio::spawn(crate::erasure::clear_shards(node.clone(), expired_indexes));
-    tokio::spawn(crate::erasure::reclaim_space(node.clone()));
-    tokio::spawn(crate::admin::replicate_external_ids(node.clone()));
-    tokio::spawn(crate::admin::run_backup_schedule(node.clone()));
-    tokio::spawn(settings::push_directives(node.clone()));
-    tokio::spawn(announcements::refresh_settings_digest(node.clone()));
-    tokio::spawn(announcements::report_settings(node.clone()));
-    tokio::spawn(announcements::announce_addresses(node.clone()));
-    tokio::spawn(crate::public_addresses::push_address_lists(node.clone()));
-    tokio::spawn(announcements::revoke_removed_nodes(node.clone()));
-    tokio::spawn(health::log_stalled_shards(node.clone()));
-    tokio::spawn(trust::end_outdated_sessions(node.clone()));
+    let (disk_monitor, storage) = (start_disk_monitor(&node)?, node.storage.clone());
+    node.supervisor.supervise_threads(move || disk_monitor.is_finished() || storage.has_panicked());
+    node.supervisor.spawn_task(crate::bootstrap::consume_marker(node.clone()));
+    node.supervisor.spawn_task(release_lost_shards(node.clone()));
+    node.supervisor.spawn_task(outbox::sweep_shards(node.clone()));
+    node.supervisor.spawn_task(crate::archive::supervise_archive(node.clone()));
+    node.supervisor.spawn_task(crate::events::follow_progress(node.clone()));
+    node.supervisor.spawn_task(crate::erasure::clear_shards(node.clone(), expired_indexes));
+    node.supervisor.spawn_task(crate::erasure::reclaim_space(node.clone()));
+    node.supervisor.spawn_task(crate::admin::replicate_external_ids(node.clone()));
+    node.supervisor.spawn_task(crate::admin::run_backup_schedule(node.clone()));
+    node.supervisor.spawn_task(settings::push_directives(node.clone()));
+    node.supervisor.spawn_task(announcements::refresh_settings_digest(node.clone()));
+    node.supervisor.spawn_task(announcements::report_settings(node.clone()));
+    node.supervisor.spawn_task(announcements::announce_addresses(node.clone()));
+    node.supervisor.spawn_task(crate::public_addresses::push_address_lists(node.clone()));
+    node.supervisor.spawn_task(announcements::revoke_removed_nodes(node.clone()));
+    node.supervisor.spawn_task(health::log_stalled_shards(node.clone()));
+    node.supervisor.spawn_task(trust::end_outdated_sessions(node.clone()));
     let mut listeners = JoinSet::new();
-    listeners.spawn(node.executor.spawn(listener::serve_devices(node.clone(), device_listener)));
+    listeners.spawn(
+        node.executor.spawn(node.supervisor.supervise_task(listener::serve_devices(node.clone(), device_listener))),
+    );
     let tls = node.config.http_tls.then(|| homestate_net::build_https_config(&credentials)).transpose()?;
-    listeners.spawn(http::serve_clients(node.clone(), http_listener, tls.map(Into::into)));
+    listeners.spawn(node.supervisor.supervise_task(http::serve_clients(
+        node.clone(),
+        http_listener,
+        tls.map(Into::into),
+    )));
     Ok((node, listeners))
 }
 
@@ -251,5 +275,21 @@ async fn release_lost_shards(node: Arc<Node>) {
     let mut led_shards = node.consensus.watch_led_shards();
     while led_shards.changed().await.is_ok() {
         node.households.retain_shards(&led_shards);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn node_listens_on_ipv6_unless_its_host_has_an_ipv4_address() {
+        let has_ipv6 = UdpSocket::bind("[::]:0").is_ok();
+        let selects_ipv6 = |configured_ip: &str, host_ips: &[&str]| {
+            let list_host_ips = || host_ips.iter().flat_map(|host| resolve_host(host)).collect();
+            select_listen_ip(configured_ip.parse().unwrap(), list_host_ips).is_ipv6()
+        };
+        assert_eq!([selects_ipv6("0.0.0.0", &["fd00::1"]), selects_ipv6("0.0.0.0", &[])], [has_ipv6; 2]);
+        assert!(!selects_ipv6("0.0.0.0", &["fd00::1", "10.0.0.1"]) && !selects_ipv6("127.0.0.1", &["fd00::1"]));
     }
 }

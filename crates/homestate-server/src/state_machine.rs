@@ -200,7 +200,9 @@ struct Sink(ShardImport);
 impl SnapshotSink for Sink {
     fn write_chunk(&mut self, offset: u64, data: &[u8]) -> Result<(), StateMachineError> {
         self.0.write_chunk(offset, data).map_err(|error| match error {
-            StorageError::NoSpace { .. } => io::Error::new(io::ErrorKind::StorageFull, error).into(),
+            StorageError::NoSpace { .. } | StorageError::NoInodes { .. } => {
+                io::Error::new(io::ErrorKind::StorageFull, error).into()
+            }
             error => error.into(),
         })
     }

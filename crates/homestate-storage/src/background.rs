@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeSet, VecDeque},
+    panic::{AssertUnwindSafe, catch_unwind},
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -31,6 +32,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// for each this many of them, up to `MAX_CHECKPOINT_INTERVAL_COUNT`, which bounds the replay after a crash.
 const HOUSEHOLDS_PER_CHECKPOINT_INTERVAL: usize = 1000;
 const MAX_CHECKPOINT_INTERVAL_COUNT: usize = 48;
+/// For each interval that erasures and compactions take, a shortage of disk space starts no others for this many.
+const RECLAIM_PAUSE_FACTOR: usize = 3;
 /// A write that is further in the future has the time of a wrong clock, so its age is unknown.
 const MAX_CLOCK_STEP_S: u64 = 3600;
 
@@ -49,8 +52,10 @@ pub struct Signals {
 struct SignalState {
     /// Each household is in at most one of the two queues.
     index_queue: VecDeque<IndexRequest>,
-    erase_queue: VecDeque<Arc<Household>>,
+    erase_queue: VecDeque<(Arc<Household>, Job)>,
     running_job_count: usize,
+    /// The running job is from `erase_queue`.
+    is_erasing: bool,
     has_write_failure: bool,
     is_stopping: bool,
 }
@@ -121,13 +126,18 @@ impl Signals {
         let mut state = self.state.lock();
         match job {
             Job::Index => state.index_queue.push_back(IndexRequest { household, queue_time: Instant::now(), position }),
-            Job::Erase | Job::Reclaim => state.erase_queue.push_back(household),
+            Job::Erase | Job::Reclaim => state.erase_queue.push_back((household, job)),
         }
         self.job_queued.notify_one();
     }
 
     pub fn has_write_failure(&self) -> bool {
         self.state.lock().has_write_failure
+    }
+
+    fn has_queued_erasures(&self) -> bool {
+        let state = self.state.lock();
+        state.is_erasing || !state.erase_queue.is_empty()
     }
 
     pub fn has_jobs(&self) -> bool {
@@ -147,6 +157,7 @@ impl Node {
                 self.signals.queue_job(&household, Job::Index);
             }
         }
+        self.queue_reclaims();
     }
 
     fn is_erase_due(&self, log: &LogState) -> bool {
@@ -160,12 +171,13 @@ impl Node {
     pub(crate) fn run_next_job(&self, delay: Duration) -> Result<bool> {
         let mut state = self.signals.state.lock();
         let request = state.index_queue.pop_front_if(|request| request.queue_time.elapsed() >= delay);
-        let (job, queued_position) =
-            request.as_ref().map_or((Job::Erase, None), |request| (Job::Index, Some(request.position)));
-        let Some(household) = request.map(|request| request.household).or_else(|| state.erase_queue.pop_front()) else {
+        let queued_position = request.as_ref().map(|request| request.position);
+        let request = request.map(|request| (request.household, Job::Index));
+        let Some((household, job)) = request.or_else(|| state.erase_queue.pop_front()) else {
             return Ok(false);
         };
         state.running_job_count += 1;
+        state.is_erasing = job != Job::Index;
         drop(state);
         let is_postponed = queued_position.is_some_and(|position| {
             let state = household.state.lock();
@@ -175,7 +187,7 @@ impl Node {
         let job = if self.is_erase_due(&household.state.lock().written) { Job::Erase } else { job };
         let is_damaged = self.is_damaged(household.id);
         let erasure_count = household.state.lock().erasure_count;
-        let result = if is_postponed || is_damaged { Ok(()) } else { self.maintain_household(&household, job) };
+        let result = if is_postponed || is_damaged { Ok(()) } else { self.run_queued_job(&household, job) };
         let mut household_state = household.state.lock();
         household_state.is_maintenance_queued = false;
         let is_due_again = result.is_ok() && !is_damaged && is_indexing_due(&household_state.written, &self.options);
@@ -191,11 +203,25 @@ impl Node {
         } else if is_due_again {
             self.signals.queue_job(&household, Job::Index);
         }
-        self.signals.state.lock().running_job_count -= 1;
+        let mut state = self.signals.state.lock();
+        (state.running_job_count, state.is_erasing) = (state.running_job_count - 1, false);
+        drop(state);
         match result {
-            Ok(()) | Err(StorageError::HouseholdRemoved(_)) => Ok(true),
+            // The node reports the shortage, and the next sweep queues the job again.
+            Ok(()) | Err(StorageError::HouseholdRemoved(_) | StorageError::NoInodes { .. }) => Ok(true),
             Err(error) => Err(error),
         }
+    }
+
+    /// A job changes nothing before its last step, so a panic fails only its household.
+    fn run_queued_job(&self, household: &Arc<Household>, job: Job) -> Result<()> {
+        let run_job = || match job {
+            Job::Reclaim => self.reclaim_household(household),
+            Job::Index | Job::Erase => {
+                self.check_inodes(household).and_then(|()| self.maintain_household(household, job))
+            }
+        };
+        catch_unwind(AssertUnwindSafe(run_job)).unwrap_or(Err(StorageError::Panic(household.id)))
     }
 
     fn run_maintenance_thread(&self, delay: Duration) {
@@ -224,7 +250,7 @@ impl Node {
         let signals = &self.signals;
         let (mut checkpoint_time, mut sweep_time) = (Instant::now() + interval, Instant::now() + SWEEP_INTERVAL);
         let (mut state, mut interval_count) = (signals.state.lock(), 0);
-        let (mut seen_change_count, mut trimmed_change_count) = (0, 0);
+        let (mut seen_change_count, mut trimmed_change_count, mut reclaim_wait_count) = (0, 0, 0);
         loop {
             let is_flush_due = || signals.get_buffered_bytes() > self.options.write_buffer_bytes;
             if state.has_write_failure && !state.is_stopping {
@@ -257,6 +283,14 @@ impl Node {
                     release_free_memory();
                 }
                 checkpoint_time = Instant::now() + interval;
+            }
+            if has_interval_ended && signals.has_queued_erasures() {
+                reclaim_wait_count = (reclaim_wait_count + RECLAIM_PAUSE_FACTOR).min(MAX_CHECKPOINT_INTERVAL_COUNT);
+            } else if has_interval_ended {
+                reclaim_wait_count = reclaim_wait_count.saturating_sub(1);
+                if reclaim_wait_count == 0 {
+                    self.queue_reclaims();
+                }
             }
             if Instant::now() >= sweep_time {
                 sweep_time = Instant::now() + SWEEP_INTERVAL;
@@ -317,6 +351,11 @@ impl Threads {
             delete_leftover_files(node);
         }
         Ok(threads)
+    }
+
+    /// A thread ends only by a panic, until this is dropped.
+    pub fn has_panicked(&self) -> bool {
+        self.handles.iter().any(JoinHandle::is_finished)
     }
 
     fn spawn(&mut self, name: &str, run: impl FnOnce(&Node) + Send + 'static) -> Result<()> {

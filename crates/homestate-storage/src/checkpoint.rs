@@ -163,7 +163,7 @@ impl Node {
     pub(crate) fn checkpoint(&self) -> Result<()> {
         let writer = &mut *self.writer.lock();
         let result = self.write_checkpoint(writer);
-        if result.is_err() && self.read_free_space().is_ok_and(|space| space.usable_bytes == 0) {
+        if result.is_err() && self.is_out_of_space() {
             // The checkpoint may need the space of the removed households. After a crash each is damaged, until the
             // Raft log or a snapshot removes it again.
             for household in writer.cleanup_queue.iter().filter(|household| household.state.lock().is_removed) {

@@ -29,7 +29,7 @@ const MAX_RESERVE_INODE_COUNT: u64 = 1 << 16;
 /// A household's first checkpoint creates its directory and a tail file.
 const INITIAL_INODE_COUNT: u64 = 2;
 /// Its indexing adds a manifest, a segment and a run, however little it writes.
-const INDEX_INODE_COUNT: u64 = 3;
+pub(crate) const INDEX_INODE_COUNT: u64 = 3;
 
 #[derive(Clone, Copy, Debug)]
 pub struct FreeInodes {
@@ -63,17 +63,38 @@ impl Storage {
             committed_count +=
                 INDEX_INODE_COUNT * state.households.len() as u64 + INITIAL_INODE_COUNT * unwritten_count as u64;
         }
-        let directory = &self.node.directory;
-        let space = directory.get_file_system().read_disk_space(directory).with_path(directory)?;
-        Ok((space.total_inode_count > 0).then(|| FreeInodes {
-            free_count: space.available_inode_count,
-            uncommitted_count: space.available_inode_count.saturating_sub(committed_count),
-            reserve_count: MAX_RESERVE_INODE_COUNT.min(space.total_inode_count / 4),
+        Ok(self.node.read_inode_counts()?.map(|inodes| FreeInodes {
+            uncommitted_count: inodes.free_count.saturating_sub(committed_count),
+            ..inodes
         }))
     }
 }
 
 impl Node {
+    /// As [`Storage::read_free_inodes`], with none counted as committed.
+    pub fn read_inode_counts(&self) -> Result<Option<FreeInodes>> {
+        let space = self.directory.get_file_system().read_disk_space(&self.directory).with_path(&self.directory)?;
+        Ok((space.total_inode_count > 0).then(|| FreeInodes {
+            free_count: space.available_inode_count,
+            uncommitted_count: space.available_inode_count,
+            reserve_count: MAX_RESERVE_INODE_COUNT.min(space.total_inode_count / 4),
+        }))
+    }
+
+    /// Returns the inodes that another snapshot may take.
+    pub fn count_usable_inodes(&self) -> Result<u64> {
+        Ok(self.read_inode_counts()?.map_or(u64::MAX, |inodes| {
+            let min_free_count = inodes.reserve_count / MIN_FREE_DIVISOR;
+            inodes.free_count.saturating_sub(min_free_count + self.incoming_inode_count.load(Relaxed))
+        }))
+    }
+
+    /// Reports whether the bytes or the inodes are at the minimum that snapshots leave.
+    pub fn is_out_of_space(&self) -> bool {
+        self.read_free_space().is_ok_and(|space| space.usable_bytes == 0)
+            || self.count_usable_inodes().is_ok_and(|count| count == 0)
+    }
+
     pub fn read_free_space(&self) -> Result<FreeSpace> {
         let space = self.directory.get_file_system().read_disk_space(&self.directory).with_path(&self.directory)?;
         let reserve_bytes = self.options.reserve_bytes.unwrap_or(MAX_DEFAULT_RESERVE_BYTES.min(space.total_bytes / 4));
@@ -167,4 +188,10 @@ impl Node {
         tracing::warn!(%household, %error, "cannot delete unused files");
         self.report_error(household, error);
     }
+}
+
+/// Returns a lower bound of the inodes that the files of `log` take.
+pub(crate) fn count_min_inodes(log: &LogState) -> u64 {
+    let file_count = log.iter_tail_files().count() as u64 + log.manifest.map_or(0, |_| INDEX_INODE_COUNT);
+    file_count + u64::from(file_count > 0)
 }

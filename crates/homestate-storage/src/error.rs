@@ -33,6 +33,10 @@ pub enum StorageError {
     ItemTooLarge(usize),
     #[error("it needs {required_bytes} bytes of disk space, and may use only {usable_bytes}")]
     NoSpace { required_bytes: u64, usable_bytes: u64 },
+    #[error("it needs {required_count} inodes, and may use only {usable_count}")]
+    NoInodes { required_count: u64, usable_count: u64 },
+    #[error("the maintenance of household {0} panicked")]
+    Panic(HouseholdId),
 }
 
 impl StorageError {

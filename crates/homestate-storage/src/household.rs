@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, atomic::AtomicBool},
 };
 
-use homestate_core::{Cursor, HouseholdId, knowledge::Epoch, record::Append};
+use homestate_core::{Cursor, HouseholdId, Position, knowledge::Epoch, record::Append};
 use homestate_fs::{AlignedBuffer, File, Location, MIN_DIRECT_BYTES, OpenMode, PAGE_BYTES};
 use parking_lot::Mutex;
 
@@ -60,6 +60,8 @@ pub struct HouseholdState {
     pub cached_manifests: [Option<FileExtent>; 2],
     /// The writes to the tail that have had an erasure, since the start.
     pub erasure_count: u32,
+    /// The written head at which a shortage of disk space has last compacted it.
+    pub reclaimed_position: Position,
     /// The number of [`PinnedFiles`].
     pub pin_count: u32,
     /// During a repair: the frames applied since its start, with their Raft indexes.

@@ -45,7 +45,7 @@ const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 #[derive(Clone)]
 pub struct Storage {
     pub(crate) node: Arc<Node>,
-    _threads: Arc<Threads>,
+    threads: Arc<Threads>,
 }
 
 /// Lock order: a household's `maintenance`, its `caches`, `writer`, a shard, a household's `state`.
@@ -64,6 +64,8 @@ pub(crate) struct Node {
     pub committed_change_count: AtomicU64,
     /// What the running imports have yet to write.
     pub incoming_bytes: AtomicU64,
+    /// The inodes that the running imports have claimed.
+    pub incoming_inode_count: AtomicU64,
     /// Held from the check of the free space until `incoming_bytes` has been raised. It precedes every other lock.
     pub claim_lock: Mutex<()>,
     pub signals: Signals,
@@ -167,6 +169,7 @@ impl Storage {
             change_count: AtomicU64::new(0),
             committed_change_count: AtomicU64::new(0),
             incoming_bytes: AtomicU64::new(0),
+            incoming_inode_count: AtomicU64::new(0),
             claim_lock: Mutex::default(),
             signals: Signals::default(),
             cache_budget: CacheBudget::new(&options),
@@ -177,7 +180,7 @@ impl Storage {
         let unnamed_directories = node.reconcile_directories()?;
         node.list_shards().iter().for_each(|(_, shard)| node.discard_archived_logs(shard));
         node.queue_due_jobs();
-        Ok(Self { _threads: Arc::new(Threads::start(&node, unnamed_directories)?), node })
+        Ok(Self { threads: Arc::new(Threads::start(&node, unnamed_directories)?), node })
     }
 
     /// Applies the Raft entry at `index` of `shard`, and makes it visible to readers.
@@ -300,6 +303,11 @@ impl Storage {
     pub fn is_idle(&self) -> bool {
         let committed_count = self.node.committed_change_count.load(Ordering::SeqCst);
         !self.node.signals.has_jobs() && self.node.change_count.load(Ordering::SeqCst) == committed_count
+    }
+
+    /// Reports whether a background thread has panicked, after which only a restart resumes its work.
+    pub fn has_panicked(&self) -> bool {
+        self.threads.has_panicked()
     }
 
     /// Does the background work that is due on the calling thread, between two checkpoints.

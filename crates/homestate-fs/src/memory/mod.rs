@@ -44,6 +44,8 @@ struct State {
     is_full: bool,
     /// Bounds the total length of the files that have a name.
     capacity_bytes: Option<usize>,
+    /// Bounds the files and directories that have a name.
+    max_inode_count: Option<usize>,
     /// A file, and how many more of its reads fail.
     read_failures: Option<(InodeId, u32)>,
     /// A file that only the page cache can still deliver.
@@ -86,6 +88,7 @@ impl MemoryFileSystem {
             has_failed_sync: false,
             is_full: false,
             capacity_bytes: None,
+            max_inode_count: None,
             read_failures: None,
             cached_only_inode: None,
             unopenable_path: None,
@@ -140,6 +143,12 @@ impl MemoryFileSystem {
     /// While it is full, nothing can be created and no file can grow.
     pub fn set_full(&self, is_full: bool) {
         self.0.lock().is_full = is_full;
+    }
+
+    /// Limits the inodes to those in use and `free_count` more.
+    pub fn set_free_inode_count(&self, free_count: usize) {
+        let mut state = self.0.lock();
+        state.max_inode_count = Some(state.count_used_inodes(ROOT) + free_count);
     }
 
     pub fn set_capacity(&self, capacity_bytes: usize) {
@@ -261,6 +270,15 @@ impl State {
         }
     }
 
+    fn count_used_inodes(&self, inode: InodeId) -> usize {
+        let Inode::Directory(directory) = &self.inodes[inode] else { return 1 };
+        1 + directory.visible.values().map(|child| self.count_used_inodes(*child)).sum::<usize>()
+    }
+
+    fn count_available_inodes(&self) -> Option<usize> {
+        Some(self.max_inode_count?.saturating_sub(self.count_used_inodes(ROOT)))
+    }
+
     fn count_available_bytes(&self) -> usize {
         self.capacity_bytes.map_or(usize::MAX, |capacity| capacity.saturating_sub(self.count_used_bytes(ROOT)))
     }
@@ -281,7 +299,7 @@ impl State {
         }
         let ((parent, name), id) = (self.find_parent(path)?, self.inodes.len());
         self.begin_change()?;
-        if self.is_full {
+        if self.is_full || self.count_available_inodes() == Some(0) {
             return Err(ErrorKind::StorageFull.into());
         }
         self.get_directory(parent)?.change_names(vec![(name, Some(id))]);
@@ -362,8 +380,8 @@ impl FileSystem for MemoryFileSystem {
         Ok(DiskSpace {
             available_bytes: state.count_available_bytes() as u64,
             total_bytes,
-            available_inode_count: 0,
-            total_inode_count: 0,
+            available_inode_count: state.count_available_inodes().unwrap_or(0) as u64,
+            total_inode_count: state.max_inode_count.unwrap_or(0) as u64,
         })
     }
 

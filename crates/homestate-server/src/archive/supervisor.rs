@@ -40,8 +40,8 @@ pub(crate) async fn supervise_archive(node: Arc<Node>) {
     // The tasks of a set end when it is dropped.
     let (mut writer, mut starter, mut writer_setting, mut last_setting) = (JoinSet::new(), JoinSet::new(), None, None);
     let mut marker = JoinSet::new();
-    marker.spawn(write_pending_stop_marks(node.clone()));
-    marker.spawn(replicate_restore_marker(node.clone()));
+    marker.spawn(node.supervisor.supervise_task(write_pending_stop_marks(node.clone())));
+    marker.spawn(node.supervisor.supervise_task(replicate_restore_marker(node.clone())));
     let (mut backup_active_at, mut term_starts) = (Instant::now(), HashMap::new());
     let identify = |setting: &Option<ArchiveSetting>| setting.clone().map(|setting| (setting.id, setting.location));
     loop {
@@ -55,12 +55,12 @@ pub(crate) async fn supervise_archive(node: Arc<Node>) {
             starter.shutdown().await;
             backup_active_at = Instant::now();
             if let Some(setting) = &active {
-                writer.spawn(renew_leases(node.clone(), setting.clone()));
-                writer.spawn(run_writer(node.clone(), setting.clone()));
-                writer.spawn(archive_settings(node.clone(), setting.location.clone()));
-                writer.spawn(poll_register(node.clone(), setting.clone()));
-                writer.spawn(answer_pings(node.clone(), setting.location.clone()));
-                writer.spawn(deactivate_idle_stores(node.clone()));
+                writer.spawn(node.supervisor.supervise_task(renew_leases(node.clone(), setting.clone())));
+                writer.spawn(node.supervisor.supervise_task(run_writer(node.clone(), setting.clone())));
+                writer.spawn(node.supervisor.supervise_task(archive_settings(node.clone(), setting.location.clone())));
+                writer.spawn(node.supervisor.supervise_task(poll_register(node.clone(), setting.clone())));
+                writer.spawn(node.supervisor.supervise_task(answer_pings(node.clone(), setting.location.clone())));
+                writer.spawn(node.supervisor.supervise_task(deactivate_idle_stores(node.clone())));
             }
         }
         if std::mem::replace(&mut last_setting, setting.clone()) != setting {
@@ -106,7 +106,7 @@ pub(crate) async fn supervise_archive(node: Arc<Node>) {
         }
         while starter.try_join_next().is_some() {}
         if let Some(setting) = active.filter(|_| !unarchived_shards.is_empty() && starter.is_empty()) {
-            starter.spawn(start_sessions(node.clone(), setting, unarchived_shards));
+            starter.spawn(node.supervisor.supervise_task(start_sessions(node.clone(), setting, unarchived_shards)));
         }
         tokio::select! {
             result = maps.changed() => if result.is_err() { return },

@@ -139,7 +139,8 @@ pub(crate) fn observe_activation(node: &Arc<Node>, household: HouseholdId) {
 pub(crate) async fn sweep_shards(node: Arc<Node>) {
     let (mut led_shards, mut maps) = (node.consensus.watch_led_shards(), node.consensus.watch_cluster_map());
     let mut sweeps = BTreeMap::new();
-    let _wakeups = AbortOnDropHandle::new(tokio::spawn(activate_households(node.clone())));
+    let _wakeups =
+        AbortOnDropHandle::new(tokio::spawn(node.supervisor.supervise_task(activate_households(node.clone()))));
     loop {
         if is_outbox_paused(&node) {
             node.outbox.targets.values().for_each(Target::end_suspension);
@@ -147,7 +148,13 @@ pub(crate) async fn sweep_shards(node: Arc<Node>) {
         let terms = led_shards.borrow_and_update().clone();
         sweeps.retain(|(shard, term), _| terms.get(shard) == Some(term));
         for (shard, term) in terms {
-            let start_sweep = || AbortOnDropHandle::new(tokio::spawn(sweep_shard(node.clone(), shard, term)));
+            let start_sweep = || {
+                AbortOnDropHandle::new(tokio::spawn(node.supervisor.supervise_task(sweep_shard(
+                    node.clone(),
+                    shard,
+                    term,
+                ))))
+            };
             sweeps.entry((shard, term)).or_insert_with(start_sweep);
         }
         if tokio::select! { change = led_shards.changed() => change, change = maps.changed() => change }.is_err() {

@@ -55,6 +55,11 @@ pub fn defer_tail(cache: &mut LogCache, log: &LogState, options: &StorageOptions
     Ok((is_bounded && !may_need_compaction && !may_need_purge).then_some(deferred))
 }
 
+/// Estimates what the tail of a household without an index has superseded.
+pub fn estimate_superseded_bytes(cache: &mut LogCache) -> Result<u64> {
+    Ok(count_writes(Deferred::default(), &mut cache.tail, &mut cache.files, 0)?.superseded_bytes)
+}
+
 fn is_tail_fragmented(log: &LogState, options: &StorageOptions) -> bool {
     is_fragmented(log.get_tail_frame_count(), log.get_tail_bytes(), options)
 }

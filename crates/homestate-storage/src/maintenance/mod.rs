@@ -9,6 +9,7 @@ mod deferral;
 mod indexing;
 mod policy;
 mod retention;
+mod shortage;
 mod steps;
 mod tombstones;
 

@@ -15,6 +15,7 @@ use homestate_fs::{File, OpenMode};
 use super::Header;
 use crate::{
     Result, Storage, StorageError,
+    disk_space::count_min_inodes,
     error::PathContext,
     format::{decode_document, file::FileExtent},
     household::Household,
@@ -40,6 +41,7 @@ impl Storage {
             shard,
             repaired_household: None,
             claimed_bytes: 0,
+            claimed_inode_count: 0,
             would_fit_alone: false,
             damaged_ids: BTreeSet::new(),
             offset: 0,
@@ -57,6 +59,8 @@ pub struct ShardImport {
     pub(crate) repaired_household: Option<HouseholdId>,
     /// Its part of the node's `incoming_bytes`.
     claimed_bytes: u64,
+    /// Its part of the node's `incoming_inode_count`.
+    claimed_inode_count: u64,
     would_fit_alone: bool,
     /// From the header. It is also set if the copy does not fit.
     damaged_ids: BTreeSet<HouseholdId>,
@@ -191,7 +195,22 @@ impl ShardImport {
         Ok(())
     }
 
-    /// After [`StorageError::NoSpace`]: whether the copy would fit if this node removed the shard.
+    fn claim_inodes(&mut self, required_count: u64) -> Result<()> {
+        let _claims = self.node.claim_lock.lock();
+        let usable_count = self.node.count_usable_inodes()?;
+        if required_count > usable_count {
+            let shard = self.node.find_shard(self.shard).unwrap_or_default();
+            let count_inodes = |household: &Arc<Household>| count_min_inodes(&household.state.lock().written);
+            let stored_count: u64 = shard.state.lock().households.values().map(count_inodes).sum();
+            self.would_fit_alone = required_count <= usable_count + stored_count;
+            return Err(StorageError::NoInodes { required_count, usable_count });
+        }
+        self.claimed_inode_count = required_count;
+        self.node.incoming_inode_count.fetch_add(required_count, Relaxed);
+        Ok(())
+    }
+
+    /// After [`StorageError::NoSpace`] or [`StorageError::NoInodes`]: whether the copy would fit if this node removed the shard.
     pub fn would_fit_alone(&self) -> bool {
         self.would_fit_alone
     }
@@ -212,6 +231,7 @@ impl ShardImport {
             return Err(StorageError::InvalidSnapshot(format!("it holds shard {shard}, expected {}", self.shard)));
         }
         let required_bytes = households.iter().flat_map(|(_, _, files)| files).map(|file| file.length).sum();
+        self.claim_inodes(households.iter().map(|(_, _, files)| 1 + files.len() as u64).sum())?;
         self.claim_space(required_bytes, applied_index, &households.iter().map(|(id, _, _)| *id).collect())?;
         let generate_household = |(id, log, files): (_, _, Vec<_>)| {
             (Household::generate(&self.node.directory, id, log), VecDeque::from(files))
@@ -306,6 +326,7 @@ impl Contents {
 impl Drop for ShardImport {
     fn drop(&mut self) {
         self.release_claim(self.claimed_bytes);
+        self.node.incoming_inode_count.fetch_sub(self.claimed_inode_count, Relaxed);
         for household in self.contents.iter().flat_map(|contents| &contents.households) {
             if let Err(error) = self.node.get_household_directory(household).remove_directory() {
                 tracing::warn!(household = %household.id, %error, "cannot delete an abandoned snapshot");

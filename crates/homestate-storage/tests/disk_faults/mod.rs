@@ -362,3 +362,52 @@ fn retirement_of_an_index_that_exceeds_the_free_space_completes() {
     assert!(replica.disk.count_used_bytes() < initial_bytes / 10);
     assert_logs_match(&mut household.lock().unwrap(), &mut replica.expected, &[]);
 }
+
+#[test]
+fn shortage_frees_large_values_that_were_deleted_among_small_items() {
+    let disk = MemoryFileSystem::default();
+    let options = StorageOptions { file_system: Arc::new(disk.clone()), ..build_manual_options() };
+    let mut replica =
+        Replica { storage: Storage::open("/storage", options).unwrap(), disk, expected: MemoryLog::default() };
+    replica.apply_writes((0..5_000).map(|number| Write::put(format!("b/{number}"), "small")).collect());
+    replica.put_items(0..400);
+    replica.storage.compact_household(&replica.storage.get_household(HOUSEHOLD).unwrap()).unwrap();
+    replica.delete_items(0..400);
+    replica.storage.run_maintenance().unwrap();
+    assert!(has_value(&replica.disk, 0));
+    replica.set_free_bytes(replica.disk.count_used_bytes() / 4);
+    replica.storage.run_maintenance().unwrap();
+    assert!(!has_value(&replica.disk, 0));
+    replica.assert_items(&replica.storage.clone());
+}
+
+#[test]
+fn deletion_of_a_household_frees_a_disk_that_has_no_inodes_for_a_checkpoint() {
+    let replica = Replica::create(16);
+    replica.disk.set_free_inode_count(0);
+    replica.create_other_household();
+    assert!(replica.storage.checkpoint().is_err());
+    assert!(replica.storage.delete_household(replica.get_next_index(), HOUSEHOLD));
+    replica.storage.checkpoint().or_else(|_| replica.storage.checkpoint()).unwrap();
+    assert_eq!(open_storage(&replica.disk.copy_after_power_loss(0)).list_households(SHARD), [OTHER]);
+}
+
+#[test]
+fn first_index_and_snapshot_leave_the_last_inodes() {
+    let (replica, source) = (Replica::create(64), Replica::create(64));
+    replica.create_other_household();
+    replica.storage.checkpoint().unwrap();
+    replica.disk.set_time(replica.disk.get_time() + 7 * DAY);
+    replica.disk.set_free_inode_count(3);
+    let count_free_inodes = || replica.storage.read_free_inodes().unwrap().unwrap().free_count;
+    replica.storage.run_maintenance().unwrap();
+    assert_eq!(count_free_inodes(), 3);
+    let stream = source.storage.export_shard(SHARD).unwrap().read_chunk(0, usize::MAX).unwrap();
+    let result = replica.storage.import_shard(SHARD).write_chunk(0, &stream);
+    assert!(matches!(result, Err(StorageError::NoInodes { .. })), "expected NoInodes, got {result:?}");
+
+    replica.disk.set_free_inode_count(100);
+    replica.storage.run_maintenance().unwrap();
+    assert!(count_free_inodes() < 100);
+    replica.storage.import_shard(SHARD).write_chunk(0, &stream).unwrap();
+}

@@ -1,0 +1,63 @@
+//! Frees the space of superseded values while the disk is below its reserve.
+//!
+//! The [policy](super::policy) waits for a tail to grow, which the reserve prevents, and it only estimates what a delete
+//! frees. So a shortage compacts each household that has changed since it last did so.
+
+use std::sync::Arc;
+
+use super::{Job, deferral::estimate_superseded_bytes};
+use crate::{
+    Result, StorageError, disk_space::INDEX_INODE_COUNT, format::catalog::LogState, household::Household,
+    reader::LogCache, storage::Node,
+};
+
+impl Node {
+    pub(crate) fn queue_reclaims(&self) {
+        if !self.read_free_space().is_ok_and(|space| space.free_bytes < space.reserve_bytes) {
+            return;
+        }
+        for household in self.list_all_households() {
+            let state = household.state.lock();
+            // The files that a snapshot has pinned would stay.
+            let is_due = state.written.modified_since_s.is_some()
+                && state.written.head.position != state.reclaimed_position
+                && state.written.get_stored_bytes() >= self.options.get_small_tail_bytes() as u64
+                && state.pin_count == 0;
+            drop(state);
+            if is_due {
+                self.signals.queue_job(&household, Job::Reclaim);
+            }
+        }
+    }
+
+    pub(crate) fn reclaim_household(&self, household: &Arc<Household>) -> Result<()> {
+        let log = household.state.lock().written.clone();
+        if self.may_free_space(household, &log) {
+            self.maintain_household(household, Job::Reclaim)?;
+        }
+        household.state.lock().reclaimed_position = log.head.position;
+        Ok(())
+    }
+
+    /// A first index costs a small household several files, so it must have something to gain. The job reports any error.
+    fn may_free_space(&self, household: &Household, log: &LogState) -> bool {
+        if log.manifest.is_some() || log.get_stored_bytes() >= self.options.get_small_file_bytes() {
+            return true;
+        }
+        let _maintenance = household.maintenance.lock();
+        LogCache::load(self.get_household_directory(household), log)
+            .and_then(|mut cache| estimate_superseded_bytes(&mut cache))
+            .map_or(true, |byte_count| byte_count >= self.options.get_small_tail_bytes() as u64)
+    }
+
+    /// Only an erasure, or the freeing of scarce bytes, may take reserved inodes for a household's first index.
+    pub(crate) fn check_inodes(&self, household: &Household) -> Result<()> {
+        let state = household.state.lock();
+        let is_exempt = state.written.manifest.is_some() || state.is_erase_requested();
+        drop(state);
+        if !is_exempt && self.read_inode_counts()?.is_some_and(|inodes| inodes.free_count < inodes.reserve_count) {
+            return Err(StorageError::NoInodes { required_count: INDEX_INODE_COUNT, usable_count: 0 });
+        }
+        Ok(())
+    }
+}

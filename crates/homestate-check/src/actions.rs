@@ -52,6 +52,14 @@ fn may_repeat(household: &Household, record: &ActionRecord) -> bool {
     record.is_waived && household.may_have_forgotten(record)
 }
 
+/// Returns true if `record` has more webhooks than one, and one for each gap in the archive after its submission. No
+/// other restore loses the commit of a webhook that was sent.
+fn has_repeated_webhook(household: &Household, record: &ActionRecord) -> bool {
+    let webhook = Operation::WebhookSent { action: record.action.id };
+    let gap_count = household.iter_gaps().filter(|[_, restore_ns]| record.submitted_ns < *restore_ns).count();
+    household.events.iter().filter(|event| event.operation == webhook).count() > 1 + gap_count
+}
+
 fn has_repeating_store(household: &Household, record: &ActionRecord) -> bool {
     let mut stores = FxHashSet::default();
     household.events.iter().any(|event| {
@@ -68,7 +76,7 @@ fn check_effects(household: &Household, record: &ActionRecord, report: &mut Repo
     let copy_count = if record.is_waived { household.count_copies_with(record) } else { 0 };
     let max_effect_count = 1 + copy_count;
     let is_repeated = effect_count > max_effect_count || effect_count > 1 && has_repeating_store(household, record);
-    if is_repeated && !may_repeat(household, record) {
+    if is_repeated && (!may_repeat(household, record) || has_repeated_webhook(household, record)) {
         report.add_finding(Category::P3, format!("action {id} took effect {effect_count} times"));
     }
     if effect_count > 0 && transaction.status == Status::Rejected {

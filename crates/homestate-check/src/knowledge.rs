@@ -146,7 +146,7 @@ fn has_waived_report(household: &Household, restore_ns: u64) -> bool {
 
 /// Reports whether the cloud service made `read` in a part of the log that a gap has lost, and `transaction` may have
 /// followed a hold that ended without a report. The cloud then lacks what only that store had of the read's past.
-pub fn has_lost_read(household: &Household, transaction: &Transaction, read: usize) -> bool {
+fn has_lost_read(household: &Household, transaction: &Transaction, read: usize) -> bool {
     transaction.client == Replica::Cloud
         && household.iter_gaps().any(|[backup_ns, restore_ns]| {
             (backup_ns..restore_ns).contains(&household.reads[read].end_ns)
@@ -326,7 +326,11 @@ impl Derivation<'_> {
         let declared_reads = transaction.action.iter().flat_map(|&action| &household.actions[action].reads);
         for read in replaced_reads.chain(declared_reads.copied()) {
             self.resolve_read(read);
-            if !has_lost_read(household, transaction, read) {
+            if has_lost_read(household, transaction, read) {
+                let mut reported = self.knowledge.read_clocks[read].clone();
+                reported.intersect(&self.recovered);
+                past.merge(&reported);
+            } else {
                 past.merge(&self.knowledge.read_clocks[read]);
             }
         }

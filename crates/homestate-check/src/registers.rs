@@ -218,7 +218,7 @@ impl<'a> Registers<'a> {
     fn bound_replacing_write(&self, write: usize, read: usize) -> Superseded {
         let (key, transaction) = (self.household.writes[write].key, self.household.get_transaction(write));
         let item = self.household.reads[read].find_item(key);
-        let certain = self.knowledge.read_clocks[read].clone();
+        let mut certain = self.knowledge.read_clocks[read].clone();
         let mut possible = if item.is_none() && !self.is_put(write) {
             // This delete is among the deletes that `find_omissible` would consider.
             self.find_reachable(key, transaction.author, transaction.end_ns).into()
@@ -226,9 +226,15 @@ impl<'a> Registers<'a> {
             self.find_omissible(key, item, transaction.author, transaction.end_ns)
         };
         possible.prefixes.merge(&certain);
-        // A write supersedes only versions that the cloud has.
-        let is_lost = crate::knowledge::has_lost_read(self.household, transaction, read);
-        Superseded { certain: if is_lost { Clock::default() } else { certain }, possible }
+        // After a gap, the cloud may lack a version that the service has read, and have the one that it overwrote.
+        let past = &self.knowledge.pasts[self.household.writes[write].transaction];
+        if !past.contains_all(&certain) {
+            let same_key = self.household.writes.iter().filter(|other| other.key == key);
+            let mut dots = same_key.filter_map(|other| self.knowledge.dots[other.transaction]);
+            let has_lost_version = dots.any(|dot| certain.contains(dot) && !past.contains(dot));
+            if has_lost_version { certain = Clock::default() } else { certain.intersect(past) }
+        }
+        Superseded { certain, possible }
     }
 
     /// Returns true if `write` has no token, and its store may have committed its action. The store checks that action's reads

@@ -173,6 +173,8 @@ pub enum Operation {
     PurgeLost { version: Version, overwrites: Vec<Version> },
     /// The store `device` ran one [`Operation::Effect`] of `action`.
     EffectRunner { action: ActionId, device: DeviceIndex },
+    /// The cloud ran one [`Operation::Effect`] of `action`.
+    WebhookSent { action: ActionId },
     /// The hold of each restore between the two times awaited the leaf `device`, which reports only its own writes.
     ReportPartial { device: DeviceIndex },
 

@@ -85,6 +85,19 @@ impl Losses {
             let Some(damage_ns) = household.events.iter().filter(is_waiver).map(|waiver| waiver.end_ns).min() else {
                 continue;
             };
+            // The hold has merged the report of each store that it has awaited and not waived.
+            let unreported = household.events.iter().filter_map(|other| match other.operation {
+                Operation::ReportWaived { device } | Operation::StoreInactive { device }
+                    if (other.start_ns..=other.end_ns).contains(&event.start_ns) =>
+                {
+                    Some(Replica::Device(device))
+                }
+                _ => None,
+            });
+            let excluded = Vec::from_iter(unreported.chain(leaves.iter().copied()));
+            if find_intact_holder(household, version, event.start_ns, &excluded).is_some() {
+                continue;
+            }
             let holder = find_intact_holder(household, version, event.start_ns, &leaves);
             let report_ns =
                 holder.and_then(|holder| find_next_sync(household, holder, SyncDirection::Download, event.end_ns));

@@ -110,6 +110,34 @@ fn service_write_may_precede_what_it_has_read_only_after_a_gap_and_a_waiver() {
 }
 
 #[test]
+fn lost_read_of_the_service_keeps_what_a_reporting_store_had() {
+    let run = |waived: DeviceIndex, key: &str| {
+        let mut scenario = Scenario::new();
+        let backup_ns = scenario.advance_time();
+        let rule = scenario.put(PHONE, "rule/a", None);
+        scenario.sync(&[PHONE]);
+        let read_from_service = |scenario: &mut Scenario, key: &str, result: &[&Stored]| {
+            let (start_ns, selector) = (scenario.advance_time(), Selector::Key(key.into()));
+            scenario.writer.record_read(start_ns, start_ns + 1, Replica::Cloud, selector, build_items(result))
+        };
+        let is_overwrite = key == rule.key;
+        let replaces = Some(read_from_service(&mut scenario, key, &[&rule][..usize::from(is_overwrite)]));
+        let restore_ns = scenario.restore_cloud(backup_ns);
+        scenario.writer.record(restore_ns, restore_ns + 1, Operation::ReportWaived { device: waived });
+        scenario.record(Operation::ArchiveGap);
+        let new = scenario.create_version(key, true);
+        let writes = vec![Write { key: key.into(), value: new.value, version: Some(new.version), replaces }];
+        scenario.record(Operation::Transaction { replica: Replica::Cloud, writes, outcome: WriteOutcome::Saved });
+        // The rule is beside the write that replaced it, or is missing although the write depends on it.
+        read_from_service(&mut scenario, &rule.key, &[&rule, &new][..2 * usize::from(is_overwrite)]);
+        scenario.check()
+    };
+    for key in ["note", "rule/a"] {
+        assert_eq!([run(PHONE, key), run(WATCH, key)], [vec![], vec![P2]], "{key}");
+    }
+}
+
+#[test]
 fn final_state_may_lack_a_service_write_only_after_a_gap_and_a_waiver() {
     let run = |has_gap: bool, has_waiver: bool, is_received: bool| {
         let mut scenario = Scenario::new();

@@ -333,7 +333,7 @@ fn purged_delete_stands_in_for_no_marker_before_its_restore_or_for_a_store_that_
 
 #[test]
 fn only_a_leaf_may_lack_an_awaited_write_and_only_from_a_waiver_until_its_holder_has_reported() {
-    let run = |is_leaf: bool, is_waived: bool, has_reported: bool| {
+    let run = |is_leaf: bool, waived: Option<DeviceIndex>, has_reported: bool| {
         let mut scenario = Scenario::new();
         let (backup_ns, stored) = (scenario.advance_time(), scenario.put(LAPTOP, "a", None));
         scenario.record(Operation::Progress { replica: Replica::Device(LAPTOP), versions: vec![stored.version] });
@@ -343,8 +343,8 @@ fn only_a_leaf_may_lack_an_awaited_write_and_only_from_a_waiver_until_its_holder
             scenario.record(Operation::ReportPartial { device: WATCH });
         }
         scenario.record(Operation::WriteAwaited { key: "a".into(), value: stored.value, version: stored.version });
-        if is_waived {
-            scenario.record_since(restore_ns, Operation::ReportWaived { device: LAPTOP });
+        if let Some(device) = waived {
+            scenario.record_since(restore_ns, Operation::ReportWaived { device });
         }
         if has_reported {
             scenario.sync(&[LAPTOP, WATCH]);
@@ -352,8 +352,11 @@ fn only_a_leaf_may_lack_an_awaited_write_and_only_from_a_waiver_until_its_holder
         scenario.get(WATCH, "a", &[]);
         scenario.check()
     };
-    assert_eq!(run(true, true, false), []);
-    for findings in [run(false, true, false), run(true, false, false), run(true, true, true)] {
+    let holder = Some(LAPTOP);
+    assert_eq!(run(true, holder, false), []);
+    for findings in
+        [run(false, holder, false), run(true, None, false), run(true, Some(PHONE), false), run(true, holder, true)]
+    {
         assert_eq!(findings, [P2]);
     }
 }

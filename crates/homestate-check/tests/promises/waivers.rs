@@ -67,6 +67,30 @@ fn decision_changes_and_effect_repeats_only_if_the_gate_and_the_submitter_both_l
 }
 
 #[test]
+fn webhook_of_a_lost_submitter_repeats_only_once_for_each_gap() {
+    let run = |has_gap: bool, webhook_count: usize| {
+        let mut scenario = Scenario::new();
+        let backup_ns = scenario.advance_time();
+        let action = scenario.run_action(Action { has_executor: true, ..Action::default() }, Committed);
+        for index in 0..webhook_count {
+            scenario.record(Operation::Effect { action });
+            scenario.record(Operation::WebhookSent { action });
+            if index == 0 {
+                scenario.restore_cloud(backup_ns);
+            }
+        }
+        if has_gap {
+            scenario.record(Operation::ArchiveGap);
+        }
+        scenario.record(Operation::DeviceRetired { device: LAPTOP });
+        scenario.record(Operation::DecisionWaived { action });
+        scenario.check()
+    };
+    assert_eq!([run(false, 1), run(true, 2)], [[], []]);
+    assert_eq!([run(false, 2), run(true, 3)], [[P3], [P3]]);
+}
+
+#[test]
 fn only_a_waived_refusal_is_replaced() {
     let run = |is_waived: bool| {
         let mut scenario = Scenario::new();

@@ -36,6 +36,8 @@ pub struct Archive {
     checkpoint: Option<(Reference, u64)>,
     /// The `logs` before each gap.
     former_logs: Vec<Reference>,
+    /// By generation, the `logs` at that cluster's replacement. It does not learn that a gap has lost its uploads.
+    replaced_logs: BTreeMap<u64, Reference>,
 }
 
 impl Archive {
@@ -49,6 +51,7 @@ impl Archive {
             is_available: true,
             checkpoint: None,
             former_logs: Vec::new(),
+            replaced_logs: BTreeMap::new(),
         }
     }
 
@@ -69,8 +72,10 @@ impl Archive {
         std::iter::once(&mut self.logs).chain(&mut self.former_logs)
     }
 
-    /// Starts the archive of a restored cluster. The previous cluster's upload fails.
-    pub fn begin_generation(&mut self) {
+    /// Starts the archive of a restored cluster. The previous cluster's upload fails. `has_gap` follows [`Self::lose_uploads`].
+    pub fn begin_generation(&mut self, replaced_generation: u64, has_gap: bool) {
+        let logs = self.former_logs.last().filter(|_| has_gap).unwrap_or(&self.logs);
+        self.replaced_logs.insert(replaced_generation, logs.clone());
         (self.is_from_earlier_cluster, self.upload) = (true, None);
     }
 
@@ -107,13 +112,15 @@ impl Archive {
         Ok(())
     }
 
-    /// A replaced cluster does not learn that a gap has lost its uploads.
-    pub fn check_webhook(&mut self, household: HouseholdId, action: &ActionId, is_old_cluster: bool) -> Result<()> {
-        let mut is_archived = false;
-        for logs in self.iter_logs().take(if is_old_cluster { usize::MAX } else { 1 }) {
-            let record = contract::get_record(logs.get_log(household), action)?;
-            is_archived |= record.is_some_and(|record| record.get_commit().is_some());
-        }
+    /// Returns what the cluster of `generation` may take as archived.
+    fn get_archived_log(&mut self, household: HouseholdId, generation: u64) -> &mut MemoryLog {
+        self.replaced_logs.get_mut(&generation).unwrap_or(&mut self.logs).get_log(household)
+    }
+
+    /// Checks a webhook that the cluster of `generation` sends.
+    pub fn check_webhook(&mut self, household: HouseholdId, action: &ActionId, generation: u64) -> Result<()> {
+        let record = contract::get_record(self.get_archived_log(household, generation), action)?;
+        let is_archived = record.is_some_and(|record| record.get_commit().is_some());
         ensure!(is_archived, "the webhook of {action:?} was sent, and the archive lacks its commit");
         Ok(())
     }
@@ -153,5 +160,31 @@ impl Archive {
             self.upload = Some(Upload { start_ms: now_ms, end_ms, entry_counts });
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn replaced_cluster_relies_only_on_what_was_archived_before_its_replacement() {
+        let household = "0-0000000000000001".parse().unwrap();
+        let mut archive = Archive::new(Reference::new(&[household]), 0, 0);
+        let upload_put = |archive: &mut Archive, key: &str| {
+            archive.logs.households.get_mut(&household).unwrap().append_put(key, b"value");
+        };
+        upload_put(&mut archive, "kept");
+        archive.save_checkpoint();
+        upload_put(&mut archive, "lost");
+        assert!(archive.lose_uploads());
+        archive.begin_generation(0, true);
+        upload_put(&mut archive, "second");
+        archive.begin_generation(1, false);
+        upload_put(&mut archive, "third");
+        let keys = [0, 1, 2].map(|generation| {
+            Vec::from_iter(archive.get_archived_log(household, generation).iter_items().map(|item| item.key)).join(" ")
+        });
+        assert_eq!(keys, ["kept lost", "kept second", "kept second third"]);
     }
 }

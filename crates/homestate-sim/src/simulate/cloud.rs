@@ -181,9 +181,9 @@ impl Cloud {
             std::iter::repeat_with(|| simulation::generate_world_with(self.random.random(), setup.clone()));
         let mut cluster =
             Cluster::new(worlds.find(has_shards).expect("the iterator is endless"), generation, &households);
-        self.archive.as_mut().context("the seed has no archive")?.begin_generation();
-        let lost_logs =
-            LostLogs { kept: logs.clone(), replaced: logs.clone(), has_gap: scope == RestoreScope::ClusterWithGap };
+        let has_gap = scope == RestoreScope::ClusterWithGap;
+        self.archive.as_mut().context("the seed has no archive")?.begin_generation(self.cluster.generation, has_gap);
+        let lost_logs = LostLogs { kept: logs.clone(), replaced: logs.clone(), has_gap };
         self.lost_logs.insert(self.cluster.generation, lost_logs);
         self.restore_time_ms = wall_ms;
         self.pending_deletions.clear();

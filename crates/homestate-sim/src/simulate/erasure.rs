@@ -2,10 +2,7 @@
 //!
 //! Each erasable key is written once. In the history its name starts with that of its scope and a `:`.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::{Result, bail, ensure};
 use homestate::{
@@ -283,11 +280,11 @@ impl Household {
             self.history.record_between([sent_ns.unwrap_or(*saved_ns), confirmed_ns.unwrap_or(u64::MAX)], operation);
         }
         let is_full_replica = |store: &Store| !store.is_leaf() && store.get_principal().member == MEMBER;
-        let keyless_names = self.list_keyless_scopes(cloud)?;
+        let lost_keys = self.list_keyless_scopes(cloud)?;
         let states = self
             .devices
             .iter()
-            .map(|device| read_final_state(&device.store, &keyless_names))
+            .map(|device| read_final_state(&device.store, &lost_keys))
             .collect::<Result<Vec<_>>>()?;
         let Some(full_index) = self.devices.iter().position(|device| is_full_replica(&device.store)) else {
             return Ok(());
@@ -326,10 +323,13 @@ fn has_record(cloud: &Cloud, household: HouseholdId, key: &str) -> bool {
 }
 
 /// Returns whether each erasable item of `store` is in conflict, and the names of its kept writes.
-fn read_final_state(store: &Store, keyless_names: &BTreeSet<String>) -> Result<(BTreeMap<String, bool>, Vec<String>)> {
+fn read_final_state(
+    store: &Store,
+    lost_keys: &BTreeMap<String, homestate_core::scope::ScopeKey>,
+) -> Result<(BTreeMap<String, bool>, Vec<String>)> {
     let (mut items, mut kept_keys) = (BTreeMap::new(), Vec::new());
     let scopes = store.list_own_scopes()?.into_iter().filter(|name| name.starts_with(SCOPE_PREFIX) && !store.is_leaf());
-    for scope in scopes.filter(|name| !keyless_names.contains(name)).map(Some).chain([None]) {
+    for scope in scopes.filter(|name| !lost_keys.contains_key(name)).map(Some).chain([None]) {
         for read in store.open_scope(scope.as_deref())?.list(&build_key(""))?.items {
             items.insert(build_name(scope.as_deref(), &read.item.key), read.item.is_conflict());
         }

@@ -132,6 +132,7 @@ impl Household {
             }
         }
         self.record_put_progress(cloud);
+        self.record_protected_downloads()?;
         let (max_delay_ms, random, history) = (self.max_delay_ms, &mut self.random, &mut self.history);
         let mut context = StepContext {
             now_ms: cloud.now_ms,

@@ -120,9 +120,8 @@ impl Dispatchers {
                         schedule_input(0, Input::Delivery(Delivery::NotSent))
                     }
                     Command::Send(dispatch) => {
-                        let is_old_cluster = task.generation < cloud.cluster.generation;
                         if let Some(archive) = &mut cloud.archive {
-                            archive.check_webhook(household, &task.action, is_old_cluster)?;
+                            archive.check_webhook(household, &task.action, task.generation)?;
                         }
                         let delivery = match self.send_webhook(task.generation, &dispatch, random, history)? {
                             Outcome::Unknown => {
@@ -171,6 +170,7 @@ impl Dispatchers {
                 if outcome == Outcome::Succeeded {
                     let action = parse_action_id(&effect.request_id);
                     history.record_effect(action);
+                    history.record(homestate_check::history::Operation::WebhookSent { action });
                     self.effects.insert((generation, action));
                 }
                 self.stored_outcomes.extend((effect.kind == IDEMPOTENT_KIND).then_some((id, outcome)));

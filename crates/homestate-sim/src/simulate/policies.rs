@@ -2,16 +2,20 @@
 //!
 //! Each write has a key of its own, and each policy keeps the earlier prefixes, so a write's final state has one cause.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, ensure};
 use homestate::{Role, Store};
 use homestate_core::{
+    DeviceId, Position,
     contract::{self, Policy, Writers},
+    membership,
     request::{ChangeId, Request, Response},
     view::ItemView,
 };
 use rand::Rng as _;
 
-use super::{cloud::Cloud, household::Household, operator::OperatorRequest, workload::POLICY};
+use super::{cloud::Cloud, household::Household, operator::OperatorRequest, reference::ReferenceLog, workload::POLICY};
 
 /// The history omits these keys, because its checker knows no `writers`.
 pub const PROTECTED_PREFIX: &str = "protected/";
@@ -33,6 +37,24 @@ struct SavedWrite {
     expectation: Expectation,
     /// A replaced cluster was running when it was saved.
     has_old_cluster: bool,
+    /// The positions at which stores have had it. Empty unless `has_old_cluster`, and it is expected to be flagged.
+    downloaded_positions: BTreeSet<Position>,
+}
+
+impl SavedWrite {
+    /// Reports whether a replaced cluster has stored the write unflagged in `replaced` while its own policy allowed it,
+    /// or while it lacked the author's enrollment, and a store has downloaded it from there. Only then may it stay unflagged.
+    fn was_accepted_by(&self, replaced: &ReferenceLog) -> Result<bool> {
+        let item = replaced.log.iter_items().find(|item| item.key == self.key && !item.is_conflict());
+        let Some(live) = item.as_ref().and_then(|item| item.versions.first()) else { return Ok(false) };
+        let Some(position) = live.position.filter(|position| self.downloaded_positions.contains(position)) else {
+            return Ok(false);
+        };
+        let log = &mut replaced.replay_before(position)?;
+        // See journal/open-bugs/unknown-author-escapes-writers.md.
+        let is_author_unknown = live.device != DeviceId::CLOUD && membership::get_device(log, live.device)?.is_none();
+        Ok(is_author_unknown || contract::get_policy(log)?.writers.len() <= self.prefix_index)
+    }
 }
 
 #[derive(Default)]
@@ -114,15 +136,26 @@ impl Household {
             key,
             expectation,
             has_old_cluster: cloud.has_old_cluster(),
+            downloaded_positions: BTreeSet::new(),
         });
         Ok(())
     }
 
-    /// Reports whether a replaced cluster that kept running has stored `write` unflagged. It may lack the policy, or the author's enrollment.
-    fn was_accepted_by_old_cluster(&self, cloud: &mut Cloud, write: &SavedWrite) -> Result<bool> {
-        for logs in cloud.lost_logs.values_mut().filter(|_| write.has_old_cluster) {
-            let item = logs.replaced.get_log(self.id).get_item(&write.key)?;
-            if !item.is_absent() && !item.is_conflict() {
+    /// Runs in each step, because a rewind removes the position of a write that a store has downloaded.
+    pub(super) fn record_protected_downloads(&mut self) -> Result<()> {
+        let is_tracked = |write: &&mut SavedWrite| write.has_old_cluster && write.expectation == Expectation::Flagged;
+        for write in self.policies.writes.iter_mut().filter(is_tracked) {
+            for device in &self.devices {
+                let item = device.store.get(&write.key)?.item;
+                write.downloaded_positions.extend(item.versions.iter().filter_map(|live| live.position));
+            }
+        }
+        Ok(())
+    }
+
+    fn was_accepted_by_old_cluster(&self, cloud: &Cloud, write: &SavedWrite) -> Result<bool> {
+        for logs in cloud.lost_logs.values() {
+            if write.was_accepted_by(&logs.replaced.households[&self.id])? {
                 return Ok(true);
             }
         }
@@ -152,5 +185,39 @@ impl Household {
             self.history.count_event(event_name);
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use homestate_core::{contract::StoredPolicy, system};
+
+    use super::*;
+
+    #[test]
+    fn replaced_cluster_excuses_only_a_downloaded_write_that_its_policy_allowed() {
+        let is_excused = |is_policy_first: bool, is_downloaded: bool| {
+            let (key, mut replaced) = (format!("{}0", build_prefix(0)), ReferenceLog::default());
+            let writers = [(build_prefix(0), Writers { roles: Vec::new(), members: vec!["nobody".to_owned()] })].into();
+            let stored = StoredPolicy { set_at_ms: 0, policy: Policy { writers, ..Policy::default() } };
+            let policy = system::encode_value(&stored).unwrap();
+            if is_policy_first {
+                replaced.append_put(contract::POLICY_KEY, &policy);
+            }
+            let position = replaced.append_put(&key, b"value");
+            if !is_policy_first {
+                replaced.append_put(contract::POLICY_KEY, &policy);
+            }
+            let write = SavedWrite {
+                store_index: 0,
+                prefix_index: 0,
+                key,
+                expectation: Expectation::Flagged,
+                has_old_cluster: true,
+                downloaded_positions: is_downloaded.then_some(position).into_iter().collect(),
+            };
+            write.was_accepted_by(&replaced).unwrap()
+        };
+        assert_eq!([is_excused(false, true), is_excused(true, true), is_excused(false, false)], [true, false, false]);
     }
 }

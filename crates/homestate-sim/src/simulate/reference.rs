@@ -37,6 +37,40 @@ impl ReferenceLog {
         }
         Ok(())
     }
+
+    /// Returns the log without the record that has `position`, and without the later ones.
+    pub fn replay_before(&self, position: Position) -> Result<MemoryLog> {
+        let mut log = MemoryLog::default();
+        for mut append in self.appends.iter().cloned() {
+            append.records.retain(|record| record.iter_entries().all(|(own, _)| own < position));
+            ensure!(append.records.is_empty() || log.apply(&append)?, "the appends are not contiguous");
+        }
+        Ok(log)
+    }
+
+    /// Appends a put that supersedes nothing, and returns its position.
+    #[cfg(test)]
+    pub fn append_put(&mut self, key: &str, value: &[u8]) -> Position {
+        use homestate_core::{ActorId, DeviceId, EpochId, Version, batch, record};
+
+        let position = self.log.get_head().unwrap().position + 1;
+        let header = batch::WriteHeader {
+            version: Version { actor: ActorId(1), sequence: position },
+            device: DeviceId::CLOUD,
+            operation: batch::Operation::Put,
+            key,
+            supersedes: Default::default(),
+            read_position: 0,
+            timestamp_ms: 0,
+            ends_transaction: true,
+        };
+        let mut builder = batch::BatchBuilder::default();
+        builder.push(&header, value);
+        let positions = record::Positions::from_sorted(&[position]).unwrap();
+        let records = vec![record::Record { positions, batch: builder.finish() }];
+        self.apply_append(Append { epoch: EpochId(1), records }).unwrap();
+        position
+    }
 }
 
 #[derive(Clone)]

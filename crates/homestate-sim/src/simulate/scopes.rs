@@ -11,7 +11,7 @@ use homestate::{
     action::{Action, ActionState, ActionWrite, Effect, Executor},
 };
 use homestate_core::{
-    Error,
+    Error, HouseholdId,
     request::{Request, Response},
     scope::{self, ScopeId, ScopeKey, ScopeRecord, StoredScopeKey},
     view::ItemView,
@@ -24,6 +24,7 @@ use super::{
     cloud::Cloud,
     household::Household,
     kinds::Kind,
+    lost_logs::LostLogs,
     requests::{MEMBER, Purpose},
 };
 
@@ -143,6 +144,22 @@ pub(super) fn contains(bytes: &[u8], pattern: impl AsRef<[u8]>) -> bool {
     memmem::find(bytes, pattern.as_ref()).is_some()
 }
 
+/// Returns the key of `scope_id` if a replaced cluster had it, and the restore lost it through a gap in the archive.
+fn find_lost_key<'a>(
+    restores: impl IntoIterator<Item = &'a mut LostLogs>,
+    household: HouseholdId,
+    scope_id: ScopeId,
+) -> Result<Option<ScopeKey>> {
+    for logs in restores.into_iter().filter(|logs| logs.has_gap) {
+        if let Some(stored) = StoredScopeKey::load(logs.replaced.get_log(household), scope_id)?
+            && StoredScopeKey::load(logs.kept.get_log(household), scope_id)?.is_none()
+        {
+            return Ok(Some(stored.key));
+        }
+    }
+    Ok(None)
+}
+
 impl Household {
     /// Requests a new private scope, from the store `sender` or else from the operator.
     pub fn request_scope(&mut self, cloud: &mut Cloud, sender: Option<usize>) -> Result<()> {
@@ -257,26 +274,24 @@ impl Household {
         Ok(())
     }
 
-    /// Returns the names of the private scopes whose key a gap in the archive has lost, and no store has.
-    pub(super) fn list_keyless_scopes(&self, cloud: &mut Cloud) -> Result<BTreeSet<String>> {
-        let (log, mut names) = (cloud.cluster.reference.get_log(self.id), BTreeSet::new());
-        if !cloud.lost_logs.values().any(|logs| logs.has_gap) {
-            return Ok(names);
-        }
+    /// Returns, by scope name, each private scope's key that a gap in the archive has lost, and that no store has.
+    pub(super) fn list_keyless_scopes(&self, cloud: &mut Cloud) -> Result<BTreeMap<String, ScopeKey>> {
+        let (log, mut lost_keys) = (cloud.cluster.reference.get_log(self.id), BTreeMap::new());
         for record in scope::list_scopes(log)?.into_iter().filter(|record| record.id.is_private()) {
+            let Some(key) = find_lost_key(cloud.lost_logs.values_mut(), self.id, record.id)? else { continue };
             let mut has_key = StoredScopeKey::load(log, record.id)?.is_some();
             for device in &self.devices {
                 has_key |= device.store.read(|view| Ok(view.read_scope_key(record.id)?))?.is_some();
             }
-            names.extend((!has_key).then_some(record.name));
+            lost_keys.extend((!has_key).then_some((record.name, key)));
         }
-        Ok(names)
+        Ok(lost_keys)
     }
 
     /// Call it after a full sync.
     pub fn check_scopes(&mut self, cloud: &mut Cloud) -> Result<()> {
-        let keyless_names = self.list_keyless_scopes(cloud)?;
-        let is_checked = |name: &String| name.starts_with("private-") && !keyless_names.contains(name);
+        let lost_keys = self.list_keyless_scopes(cloud)?;
+        let is_checked = |name: &String| name.starts_with("private-") && !lost_keys.contains_key(name);
         let log = cloud.cluster.reference.get_log(self.id);
         let mut keys = Vec::new();
         for record in scope::list_scopes(log)?.into_iter().filter(|record| is_checked(&record.name)) {
@@ -290,7 +305,8 @@ impl Household {
         let count_keys = |bytes: &[u8]| keys.iter().filter(|ScopeKey(key)| contains(bytes, key)).count();
         let check_outsider = |bytes: &[u8], source: &str| {
             ensure!(!contains(bytes, MARKER), "a private scope's plaintext is in an outsider's {source}");
-            ensure!(count_keys(bytes) == 0, "a private scope's key is in an outsider's {source}");
+            let has_key = keys.iter().chain(lost_keys.values()).any(|ScopeKey(key)| contains(bytes, key));
+            ensure!(!has_key, "a private scope's key is in an outsider's {source}");
             Ok(())
         };
         check_outsider(outsider_traffic, "traffic")?;
@@ -357,5 +373,33 @@ impl Household {
             ensure!(held.is_none() || may_lose_writes, "a private action is still held: {held:?}");
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use homestate_core::system;
+
+    use super::*;
+    use crate::simulate::reference::Reference;
+
+    #[test]
+    fn key_is_lost_only_by_a_gap_that_dropped_it() {
+        let (household, id) = ("0-0000000000000001".parse().unwrap(), ScopeId::new(1, true));
+        let record = ScopeRecord { id, name: "private-0".into(), members: Vec::new(), has_cloud: false };
+        let value = system::encode_value(&StoredScopeKey { record, key: ScopeKey([7; _]) }).unwrap();
+        let build_logs = |has_key: bool| {
+            let mut logs = Reference::new(&[household]);
+            if has_key {
+                logs.households.get_mut(&household).unwrap().append_put(&StoredScopeKey::build_key(id), &value);
+            }
+            logs
+        };
+        let is_lost = |has_gap: bool, was_stored: bool, is_kept: bool| {
+            let mut logs = LostLogs { kept: build_logs(is_kept), replaced: build_logs(was_stored), has_gap };
+            find_lost_key([&mut logs], household, id).unwrap().is_some()
+        };
+        assert!(is_lost(true, true, false));
+        assert_eq!([is_lost(false, true, false), is_lost(true, true, true), is_lost(true, false, false)], [false; 3]);
     }
 }

@@ -58,7 +58,11 @@ def interrupt_device_migration(device: Device) -> None:
             result = subprocess.run(command, env=device.env, capture_output=True, timeout=TIMEOUT_S)
             if result.returncode != -signal.SIGKILL:
                 check_equal(result.returncode, 0, f"{device.name}: the exit code after a kill ({result.stderr!r})")
-                require(last_step > 1, f"{device.name} was killed at least once")
+                # The earlier program refuses a store that was migrated.
+                require(
+                    last_step > 1 or device.try_run("status").exit_code == 0,
+                    f"{device.name} was killed in its migration",
+                )
                 return
 
 

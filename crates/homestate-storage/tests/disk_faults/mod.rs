@@ -329,7 +329,7 @@ fn erasure_is_compacted_although_a_reclaim_has_done_the_queued_indexing() {
     let retire = |number| Write { operation: Operation::Retire, ..Write::delete(format!("a/{number}")) };
     replica.apply_writes((0..20).map(retire).collect());
     replica.storage.reclaim_retired_writes(HOUSEHOLD).unwrap();
-    replica.put_items(20..21);
+    replica.apply_writes(vec![Write::put("a/20", &generate_value(20)[..32])]);
     replica.apply_writes(vec![retire(20), Write::put(homestate_core::erasure::HORIZON_KEY, [1, 7])]);
     replica.storage.run_maintenance().unwrap();
     assert!(!has_value(&replica.disk, 20));

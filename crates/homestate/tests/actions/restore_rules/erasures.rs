@@ -155,10 +155,17 @@ fn reported_erasure_removes_its_keys_from_the_records_of_earlier_actions() {
     submit_reader(&mut world, LAPTOP, "kept");
     let backup = world.log.clone();
     submit_reader(&mut world, LAPTOP, "lost");
+    world.devices[LAPTOP].clock.0.lock().0 = world.now_ms;
+    // The log of the erasure lacks this action, so no report has its cleared record.
+    let reads = vec![world.get_store(LAPTOP).get("health/local-key").unwrap().token];
+    assert_committed(&world.submit(LAPTOP, Action { reads, ..Action::new("local", "timer") }));
     restore_without_erasure(&mut world, backup, |world| submit_reader(world, PHONE, "later"));
     let records = world.log.list_items(contract::ACTION_PREFIX, None, usize::MAX).unwrap();
     let text = String::from_iter(
         records.iter().flat_map(|item| item.iter_values()).map(|value| String::from_utf8_lossy(value)),
     );
-    assert_eq!(["kept-key", "lost-key", "later-key"].map(|key| text.contains(key)), [false, false, true]);
+    assert_eq!(
+        ["kept-key", "lost-key", "local-key", "later-key"].map(|key| text.contains(key)),
+        [false, false, false, true]
+    );
 }

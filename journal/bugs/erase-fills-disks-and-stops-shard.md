@@ -26,3 +26,7 @@ compressed. A queued indexing that a reclaim had made needless swallowed the fin
 **Cost.** The household waits longer: about 60 s for the 250 MB of keys (one run, test profile, a loaded machine).
 A retirement of a whole range would need no space, but a new operation in every reader of the
 log; it was not tried.
+
+**Open.** Disks that 0.4.0 had filled recovered with 285 MiB free, and the erasure ended. With 90 MiB the shard had a leader,
+but the erasure had not ended after 100 s, and other households' puts were often refused (one run each). The likely cause is
+that the tail which 0.4.0 left is indexed in one step, which does not fit.

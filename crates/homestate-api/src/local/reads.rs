@@ -5,7 +5,7 @@ use std::sync::Arc;
 use homestate::Caller;
 use homestate_core::token::ReadToken;
 
-use crate::{Item, Response, operations::parse_page_token};
+use crate::{Item, Response};
 
 #[must_use]
 #[derive(Default)]
@@ -19,21 +19,20 @@ pub struct PendingReads {
 struct ListPage {
     page: Option<String>,
     next_page: Option<String>,
-    token: ReadToken,
+    token: Option<ReadToken>,
 }
 
 impl PendingReads {
     /// `page` is the cursor that a `list` request has passed.
     pub(super) fn new(caller: Arc<Caller>, page: Option<String>, response: &Response) -> Self {
-        if !caller.remembers_reads() {
+        if !caller.remembers_responses() {
             return Self::default();
         }
         let mut list_page = None;
         let items: &[Item] = match response {
             Response::Get(item) => std::slice::from_ref(item),
             Response::List(list) => {
-                let token = list.token.clone().or_else(|| parse_page_token(list.next_page.as_deref()?));
-                list_page = token.map(|token| ListPage { page, next_page: list.next_page.clone(), token });
+                list_page = Some(ListPage { page, next_page: list.next_page.clone(), token: list.token.clone() });
                 &list.items
             }
             Response::ListConflicts(page) => &page.items,
@@ -49,7 +48,7 @@ impl PendingReads {
     pub fn record(self) {
         match (self.caller, self.list_page) {
             (Some(caller), Some(ListPage { page, next_page, token })) => {
-                caller.record_list_page([page.as_deref(), next_page.as_deref()], &token, &self.item_tokens)
+                caller.record_list_page([page.as_deref(), next_page.as_deref()], token.as_ref(), &self.item_tokens)
             }
             (Some(caller), None) => caller.record_reads(&self.item_tokens),
             (None, _) => {}

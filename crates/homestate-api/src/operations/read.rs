@@ -227,7 +227,7 @@ fn encode_page(token: &ReadToken, last_key: &str, point: ReadPoint) -> String {
 }
 
 /// Returns the token of the first page from the cursor of a later one.
-pub(crate) fn parse_page_token(cursor: &str) -> Option<ReadToken> {
+pub fn parse_page_token(cursor: &str) -> Option<ReadToken> {
     cursor.split('.').next()?.parse().ok()
 }
 

@@ -4,7 +4,10 @@ use std::{fmt::Write as _, path::PathBuf};
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use homestate_api::{Delete, Get, Item, ItemPage, ItemVersion, List, ListConflicts, Put, Search, encode_value};
+use homestate_api::{
+    Delete, Get, Item, ItemPage, ItemVersion, List, ListConflicts, Put, Search, encode_value, parse_page_token,
+};
+use homestate_core::token::{Coverage, ReadToken};
 
 use super::{
     device::InStore,
@@ -114,7 +117,7 @@ pub async fn run_command(command: ItemCommand, is_json: bool) -> Result<Output> 
         }
         ItemCommand::Get { key, scope: ScopeArgs { scope }, directory } => {
             let item = Target::open(&directory)?.call(Get { key, scope }).await?;
-            Ok(Output::new(&item, format_item(&item)))
+            Ok(Output::new(&item, format_item(&item)).with_reads(directory.get_path(), vec![item.token]))
         }
         ItemCommand::List { prefix, scope: ScopeArgs { scope }, directory } => {
             let build_request = |page| List { prefix: prefix.clone(), limit: None, page, scope: scope.clone() };
@@ -127,7 +130,8 @@ pub async fn run_command(command: ItemCommand, is_json: bool) -> Result<Output> 
                 (true, false) => "No items match.",
                 (false, false) => "",
             };
-            Ok(Output::new(&hits, hits.items.iter().map(format_item).collect::<String>() + ending))
+            let output = Output::new(&hits, hits.items.iter().map(format_item).collect::<String>() + ending);
+            Ok(output.with_reads(directory.get_path(), hits.items.into_iter().map(|item| item.token).collect()))
         }
         ItemCommand::Conflicts(InStore { arguments: ScopeArgs { scope }, directory }) => {
             let build_request = |page| ListConflicts { limit: None, page, scope: scope.clone() };
@@ -150,6 +154,18 @@ impl Page for ItemPage {
 
     fn format_entry(entry: &Item) -> String {
         format_item(entry)
+    }
+
+    /// A list counts for its prefix, because a read of each item would be as large as the store's index.
+    fn list_reads(&self) -> Vec<ReadToken> {
+        let token = self.token.clone().or_else(|| parse_page_token(self.next_page.as_deref()?));
+        let is_list = |token: &ReadToken| match self.next_page {
+            None => token.read.coverage == Coverage::AllItems,
+            Some(_) => token.read.coverage == Coverage::NoItems,
+        };
+        token
+            .filter(is_list)
+            .map_or_else(|| self.items.iter().map(|item| item.token.clone()).collect(), |token| vec![token])
     }
 }
 

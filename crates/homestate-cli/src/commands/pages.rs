@@ -7,11 +7,12 @@ use std::{
 
 use anyhow::Result;
 use homestate_api::Operation;
+use homestate_core::token::ReadToken;
 use serde::Serialize;
 
 use crate::{
     logging::print_line,
-    output::Output,
+    output::{Output, record_reads},
     target::{DirectoryArgs, Target},
 };
 
@@ -26,6 +27,11 @@ pub trait Page: Serialize {
     fn take_entries(&mut self) -> Vec<Self::Entry>;
     fn take_next_page(&mut self) -> Option<String>;
     fn format_entry(entry: &Self::Entry) -> String;
+
+    /// Returns the reads that this page shows. Call it before the other methods.
+    fn list_reads(&self) -> Vec<ReadToken> {
+        Vec::new()
+    }
 }
 
 pub async fn print_pages<P: Page, O: Operation<Response = P>>(
@@ -40,12 +46,14 @@ pub async fn print_pages<P: Page, O: Operation<Response = P>>(
     };
     let (mut target, opening) = (None, format!("{{\"{}\":[", P::ENTRIES_FIELD));
     let mut page = read_page(&mut target, None).await?;
-    let mut next_page = page.take_next_page();
+    let (mut reads, mut next_page) = (page.list_reads(), page.take_next_page());
     if next_page.is_none() {
         let json = serde_json::value::to_raw_value(&page)?;
         let text: String = page.take_entries().iter().map(P::format_entry).collect();
-        return Ok(Output::new(&json, if text.is_empty() { empty_text } else { &text }));
+        return Ok(Output::new(&json, if text.is_empty() { empty_text } else { &text })
+            .with_reads(directory.get_path(), reads));
     }
+    record_reads(directory.get_path(), &reads, false);
     let mut separator = opening.as_str();
     let result = loop {
         let mut bytes = Vec::new();
@@ -58,12 +66,13 @@ pub async fn print_pages<P: Page, O: Operation<Response = P>>(
             }
         }
         write_output(bytes, &mut target).await?;
+        record_reads(directory.get_path(), &reads, true);
         let Some(cursor) = next_page else { break Ok(serde_json::to_string(&page)?) };
         match read_page(&mut target, Some(cursor)).await {
             Ok(next) => page = next,
             Err(error) => break Err(format!("{error:#}")),
         }
-        next_page = page.take_next_page();
+        (reads, next_page) = (page.list_reads(), page.take_next_page());
     };
     drop(target);
     match &result {

@@ -104,7 +104,7 @@ async fn handle_operation(
     request: Request,
 ) -> Result<Response> {
     // A write may cross an event on its way to the caller, so an event is no read.
-    let reads = (backend.get_caller().remembers_reads() && name != CHANGE_STREAM_PATH).then(ResponseReads::default);
+    let reads = (backend.get_caller().remembers_responses() && name != CHANGE_STREAM_PATH).then(ResponseReads::default);
     let backend = waiting_budget.wrap_backend(RecordingBackend(backend, reads.clone()), &request);
     let response = serve_operation(backend, Availability::Device, &name, request).await?;
     Ok((reads.map(Extension), response).into_response())

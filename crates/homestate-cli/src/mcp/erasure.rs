@@ -6,7 +6,7 @@ use homestate_core::contract::GRANT_PREFIX;
 use schemars::JsonSchema;
 use serde::Deserialize;
 
-use super::session::Session;
+use super::{scopes::ScopedName, session::Session};
 use crate::target::Target;
 
 pub const TOOL_NAME: &str = "erase";
@@ -33,7 +33,7 @@ pub struct EraseParameters {
 pub async fn erase_prefix(
     target: &Target,
     erasable_prefixes: &[String],
-    session: &Session,
+    session: &mut Session,
     EraseParameters { scope, prefix }: EraseParameters,
 ) -> Result<Erased> {
     session.scopes.check_scope(&scope)?;
@@ -42,6 +42,8 @@ pub async fn erase_prefix(
         "you may erase only under {erasable_prefixes:?}; ask the user to run `homestate erase`"
     );
     let allowed_prefixes = session.rights.list_overlapping_prefixes(&prefix);
-    let erase = Erase { prefix, scope, wait: false, timeout_s: None };
-    Ok(target.call(DelegatedErase { erase, allowed_prefixes }).await?)
+    let erase = Erase { prefix: prefix.clone(), scope: scope.clone(), wait: false, timeout_s: None };
+    let erased = target.call(DelegatedErase { erase, allowed_prefixes }).await?;
+    session.reads.record_erasure(ScopedName { scope, text: prefix });
+    Ok(erased)
 }

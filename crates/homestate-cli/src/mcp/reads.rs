@@ -40,6 +40,8 @@ pub struct ReadLog {
     expected_writes: HashMap<String, Vec<String>>,
     /// The request ids and the `writes_on_success` of the model's actions that may still succeed, oldest first.
     success_writes: VecDeque<(String, Vec<ActionWrite>)>,
+    /// The prefixes that the model has erased, each with the reads that were declared then.
+    erasures: Vec<(ScopedName, Vec<ReadToken>)>,
     /// The model's writes that a page which is not recorded yet may lack, oldest first.
     recent_writes: Vec<OwnWrite>,
     /// The writes to absorb again, because that failed or an older page has replaced their tokens.
@@ -126,7 +128,21 @@ impl ReadLog {
     /// Returns the read that a write of `key` supersedes. It may be unfinished.
     pub fn find_token(&self, key: &str) -> Option<ReadToken> {
         let get_declared = || self.declared.get(&(key.to_owned(), false)).cloned();
-        self.get_item_token(key).or_else(get_declared).or_else(|| self.get_prefix_token(key))
+        let precedes_erasure = |token: &ReadToken| {
+            self.erasures
+                .iter()
+                .any(|(prefix, reads)| reads.contains(token) && is_under(&self.names.get_name(key), prefix))
+        };
+        let declared =
+            [get_declared(), self.get_prefix_token(key)].into_iter().flatten().find(|token| !precedes_erasure(token));
+        self.get_item_token(key).or(declared)
+    }
+
+    /// Makes the model's next write under `prefix` a first one. Its declared reads stay, and are stale.
+    pub fn record_erasure(&mut self, prefix: ScopedName) {
+        self.item_tokens.retain(|key, _| !is_under(&self.names.get_name(key), &prefix));
+        self.erasures.retain(|(_, reads)| self.declared.values().any(|token| reads.contains(token)));
+        self.erasures.push((prefix, self.declared.values().cloned().collect()));
     }
 
     /// Reports whether the model has seen the versions of `key`, or that it is absent.
@@ -314,6 +330,10 @@ impl ReadLog {
         }
         Ok(())
     }
+}
+
+fn is_under(key: &ScopedName, prefix: &ScopedName) -> bool {
+    key.scope == prefix.scope && key.text.starts_with(&prefix.text)
 }
 
 fn covers_key((name, is_prefix): &ReadId, key: &str) -> bool {

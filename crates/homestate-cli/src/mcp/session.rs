@@ -40,7 +40,7 @@ pub struct Session {
     cancellation: CancellationToken,
     delivery: Arc<Delivery>,
     pub queue: CallQueue,
-    reads: ReadLog,
+    pub reads: ReadLog,
     /// The returned pages that are not in `reads` yet, oldest first.
     pending_pages: Vec<(Arc<Delivery>, PageRecord)>,
     /// By submitted request id. A retry must have the same content.

@@ -22,7 +22,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::read_table::DeferredReads;
 use self::{
-    authorship::{Origin, list_origins, record_handle_deletes, record_origin},
+    authorship::{Origin, list_origins, record_action_origin, record_origin},
     command_reads::CommandReads,
     read_table::{ReadEntry, ReadTable},
 };
@@ -165,9 +165,10 @@ impl Caller {
         matches!(self.identity, Identity::Anonymous)
     }
 
-    /// Reports whether [`Self::record_read`] has any effect.
-    pub fn remembers_reads(&self) -> bool {
-        self.capacity > 0 || matches!(self.identity, Identity::Commands(_))
+    /// Reports whether a response of the HTTP API counts as a read. A command records its reads once it has printed them.
+    #[doc(hidden)]
+    pub fn remembers_responses(&self) -> bool {
+        self.capacity > 0
     }
 
     pub(crate) fn is_handle(&self) -> bool {
@@ -190,44 +191,35 @@ impl Caller {
 
     /// As [`Self::record_read`], for each of `tokens`.
     pub fn record_reads(&self, tokens: &[ReadToken]) {
-        let tokens = tokens.iter().filter(|token| {
-            matches!(token.read.selector, Selector::Key { .. }) || token.read.coverage == Coverage::AllItems
-        });
         if let Identity::Commands(reads) = &self.identity {
-            return reads.lock().record_reads(&Vec::from_iter(tokens));
+            return reads.lock().record_reads(tokens);
         }
-        for token in tokens.filter(|_| self.capacity > 0) {
+        for token in tokens.iter().filter(|_| self.capacity > 0) {
             match &token.read.selector {
                 Selector::Key { key, versions, .. } => {
                     ReadEntry::for_key(key, token.point.knowledge.cursor, versions).record(&self.reads)
                 }
-                Selector::Prefix(_) => self.record_page(token, [None, None]),
+                Selector::Prefix(_) if token.read.coverage == Coverage::AllItems => {
+                    self.record_page(token, [None, None])
+                }
+                Selector::Prefix(_) => {}
             }
         }
     }
 
     /// Records a page of the HTTP API's `list`, which has the cursors `page` and `next_page`, and the reads `item_tokens`.
-    /// `list_token` counts only on the last page, and only if the caller has had all others.
+    /// The last page has a `list_token`, which counts only if the caller has had all others.
     #[doc(hidden)]
     pub fn record_list_page(
         &self,
         [page, next_page]: [Option<&str>; 2],
-        list_token: &ReadToken,
+        list_token: Option<&ReadToken>,
         item_tokens: &[ReadToken],
     ) {
-        match &self.identity {
-            // A command reads the pages in order. A row for each item would make the file as large as the store's index.
-            Identity::Commands(reads) if page.is_none() || next_page.is_none() => {
-                reads.lock().record_reads(&[list_token])
-            }
-            Identity::Commands(_) => {}
-            _ => {
-                if self.reads.lock().continue_listing(page, next_page) {
-                    self.record_read(list_token);
-                }
-                self.record_reads(item_tokens);
-            }
+        if self.reads.lock().continue_listing(page, next_page) {
+            list_token.into_iter().for_each(|token| self.record_read(token));
         }
+        self.record_reads(item_tokens);
     }
 
     fn record_range(&self, range: VersionRange) {
@@ -267,10 +259,9 @@ impl StoreTransaction<'_> {
 
     /// Attributes the writes of `action`, whenever it commits or succeeds, to this transaction's caller.
     pub(crate) fn record_action_writes(&mut self, action: &Action) -> Result<()> {
-        record_handle_deletes(self, action)?;
         self.record_action_bases(action)?;
         for write in action.iter_writes() {
-            record_origin(self, &write.key, Origin::Action { request_id: action.request_id.clone() })?;
+            record_action_origin(self, &write.key, &action.request_id)?;
         }
         let caller = self.get_caller();
         let (request_id, mut writes) = (Arc::<str>::from(action.request_id.as_str()), caller.writes.lock());

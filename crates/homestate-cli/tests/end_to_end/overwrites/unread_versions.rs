@@ -132,3 +132,55 @@ fn a_success_write_of_a_model_renews_its_reads() {
     agent.call_tool("remember", json!({ "key": "trip/flight", "value": "checked in" }));
     assert_eq!(laptop.get_values("trip/flight"), ["checked in"]);
 }
+
+#[test]
+fn a_write_of_a_model_does_not_conflict_with_its_own_erasure() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    let agent = Agent::connect_with(&laptop, &["--allow-erase", "memory/"]);
+    agent.call_tool("remember", json!({ "key": "memory/old", "value": "first" }));
+    agent.call_tool("recall", json!({ "prefix": "" }));
+    assert!(agent.call_tool("erase", json!({ "prefix": "memory/" }))["error"].is_null());
+    let keys = ["memory/old", "memory/new"];
+    keys.iter().for_each(|key| _ = agent.call_tool("remember", json!({ "key": key, "value": "second" })));
+    sync_devices(&[&laptop]);
+    assert_eq!(keys.map(|key| laptop.get_values(key)), [["second"]; 2]);
+}
+
+#[test]
+fn a_command_whose_output_fails_is_no_read() {
+    let fixture = Fixture::start();
+    let [phone, laptop] = fixture.join_owners(["phone", "laptop"]);
+    for (command, has_daemon) in [("get", false), ("list", true), ("search", false)] {
+        let _daemon = has_daemon.then(|| laptop.start_daemon(&[]));
+        laptop.call(&["get", command]);
+        put_and_sync(&phone, command, "unseen");
+        sync_devices(&[&laptop]);
+        let output = std::fs::File::create("/dev/full").unwrap();
+        assert_eq!(
+            laptop.build_command(PROGRAM).args([command, command]).stdout(output).output().unwrap().status.code(),
+            Some(1)
+        );
+        laptop.call(&["put", command, "edited"]);
+        assert_eq!(laptop.get_values(command), ["edited", "unseen"], "{command}");
+    }
+}
+
+#[test]
+fn an_import_command_keeps_the_unshown_versions_among_many_pages() {
+    let fixture = Fixture::start();
+    let [phone, laptop] = fixture.join_owners(["phone", "laptop"]);
+    let import = |device: &Device, value: &str| {
+        let lines = (0..1100).map(|index| json!({ "key": format!("note/{index}"), "value": value }).to_string());
+        device.run_with_input(&["import", "-"], String::from_iter(lines)).expect_json(0);
+    };
+    import(&phone, "old");
+    sync_devices(&[&phone, &laptop]);
+    laptop.call(&["list", "note/"]);
+    ["note/500", "note/999"].iter().for_each(|key| put_and_sync(&phone, key, "new"));
+    sync_devices(&[&laptop]);
+    laptop.call(&["get", "note/500"]);
+    ["draft", "edited"].iter().for_each(|value| import(&laptop, value));
+    assert_eq!(laptop.call(&["status"])["conflict_count"], 1);
+    assert_eq!(laptop.get_values("note/999"), ["edited", "new"]);
+}

@@ -22,7 +22,7 @@ const BUCKET_COUNT: u64 = 16_384;
 const MAX_EVICTABLE_COUNT: usize = 16;
 /// Per write. With more than one, the entries of superseded puts stay fewer than those of live ones.
 const CHECKED_PUT_COUNT: usize = 2;
-/// Stands for all handles of the store. Only the deletes of their actions are stored.
+/// Stands for all handles of the store. Only their actions are stored, which may commit after the handle has closed.
 const HANDLE_NAME_HASH: u64 = 0;
 
 /// The cause of a version. The gate assigns an action's versions later.
@@ -57,14 +57,15 @@ pub(super) fn record_origin(transaction: &mut StoreTransaction<'_>, key: &str, o
         .map_or(Ok(()), |name_hash| store_origin(transaction, name_hash, key, origin))
 }
 
-/// Stores the deletes of `action` for [`supersede_action_deletes`], if a handle submits it.
-pub(super) fn record_handle_deletes(transaction: &mut StoreTransaction<'_>, action: &Action) -> Result<()> {
-    let is_handle = transaction.get_caller().is_handle();
-    for write in action.writes.iter().filter(|write| is_handle && write.value.is_none()) {
-        let origin = Origin::Action { request_id: action.request_id.clone() };
-        store_origin(transaction, HANDLE_NAME_HASH, &write.key, origin)?;
-    }
-    Ok(())
+/// As [`record_origin`], for a write of the action `request_id`. It also stores that of a handle.
+pub(super) fn record_action_origin(transaction: &mut StoreTransaction<'_>, key: &str, request_id: &str) -> Result<()> {
+    let origin = Origin::Action { request_id: request_id.to_owned() };
+    get_submitter_hash(transaction).map_or(Ok(()), |name_hash| store_origin(transaction, name_hash, key, origin))
+}
+
+fn get_submitter_hash(transaction: &StoreTransaction<'_>) -> Option<u64> {
+    let caller = transaction.get_caller();
+    if caller.is_handle() { Some(HANDLE_NAME_HASH) } else { caller.get_name_hash() }
 }
 
 fn store_origin(transaction: &mut StoreTransaction<'_>, name_hash: u64, key: &str, origin: Origin) -> Result<()> {
@@ -81,9 +82,21 @@ fn store_origin(transaction: &mut StoreTransaction<'_>, name_hash: u64, key: &st
     bucket.push(entry);
     let is_evictable = |entry: &Entry| !matches!(entry.origin, Origin::Put(_));
     if bucket.iter().filter(|entry| is_evictable(entry)).count() > MAX_EVICTABLE_COUNT {
-        bucket.extract_if(.., |entry| is_evictable(entry)).next();
+        let evicted = bucket.extract_if(.., |entry| is_evictable(entry)).next();
+        bucket.extend(evicted.map_or(Ok(None), |entry| find_live_put(transaction, entry))?);
     }
     transaction.write_document(&build_bucket_name(key), &bucket)
+}
+
+/// Returns an entry for the live put that the action of `entry` has written. Later actions may all be refused.
+fn find_live_put(transaction: &mut StoreTransaction<'_>, entry: Entry) -> Result<Option<Entry>> {
+    let Origin::Action { request_id } = &entry.origin else { return Ok(None) };
+    let id = ActionId::new(request_id, transaction.get_store().get_principal().device);
+    let Some(record) = contract::get_record(transaction, &id)? else { return Ok(None) };
+    let (versions, item) =
+        (record.list_written_versions(transaction, &id)?, transaction.get_item_versions(&entry.key)?);
+    let live = item.versions.iter().find(|live| live.value.is_some() && versions.contains(&live.version));
+    Ok(live.map(|live| Entry { origin: Origin::Put(live.version), ..entry }))
 }
 
 /// Forgets the keys under `erasures` that have no live version.
@@ -123,10 +136,7 @@ pub(crate) fn is_own_action(transaction: &StoreTransaction<'_>, key: &str, reque
 
 /// Returns the stored origins of the writes of this transaction's caller to `key`.
 pub(super) fn list_origins(transaction: &StoreTransaction<'_>, key: &str) -> Result<Vec<Origin>> {
-    transaction
-        .get_caller()
-        .get_name_hash()
-        .map_or(Ok(Vec::new()), |name_hash| read_origins(transaction, name_hash, key))
+    get_submitter_hash(transaction).map_or(Ok(Vec::new()), |name_hash| read_origins(transaction, name_hash, key))
 }
 
 fn read_origins(transaction: &StoreTransaction<'_>, name_hash: u64, key: &str) -> Result<Vec<Origin>> {
@@ -141,9 +151,7 @@ pub(crate) fn supersede_action_deletes(
     action: &Action,
     writes: &mut [PreparedWrite],
 ) -> Result<()> {
-    let caller = transaction.get_caller();
-    let name_hash = if caller.is_handle() { Some(HANDLE_NAME_HASH) } else { caller.get_name_hash() };
-    let Some(name_hash) = name_hash.filter(|_| !writes.is_empty()) else { return Ok(()) };
+    let Some(name_hash) = get_submitter_hash(transaction).filter(|_| !writes.is_empty()) else { return Ok(()) };
     let absent_keys = FxHashSet::from_iter(action.reads.iter().filter_map(|token| match &token.read.selector {
         Selector::Key { key, is_absent: true, .. } => Some(key),
         _ => None,

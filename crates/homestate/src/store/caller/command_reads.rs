@@ -9,14 +9,16 @@ use homestate_core::{
     Cursor,
     token::{Coverage, ReadToken, Selector, is_under_prefix},
 };
-use rusqlite::{Connection, ErrorCode, OptionalExtension, params};
-use rustc_hash::FxHashSet;
+use rusqlite::{Connection, ErrorCode, params};
+use rustc_hash::{FxHashMap, FxHashSet};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::read_table::{build_key_token, build_token};
 use crate::store::integrity::vfs::open_derived;
 
 const FILE_NAME: &str = "command-reads.sqlite";
+/// A request with more keys loads the whole file.
+const MAX_KEY_QUERIES: usize = 8;
 const SCHEMA: &str = "CREATE TABLE IF NOT EXISTS reads (
     kind INTEGER, name_bytes INTEGER, hash INTEGER, token TEXT NOT NULL, PRIMARY KEY (kind, name_bytes, hash)) WITHOUT ROWID";
 
@@ -28,42 +30,41 @@ enum RowKind {
     UnfinishedPrefix,
 }
 
-fn hash_name(name: &[u8]) -> i64 {
-    xxh3_64(name).cast_signed()
-}
-
 /// A read syncs nothing. The pages have checksums, so one that a power loss has torn fails its read.
 fn open_file(path: &Path) -> rusqlite::Result<Connection> {
     let connection = open_derived(path)?;
     connection.pragma_update(None, "synchronous", "OFF").map(|()| connection)
 }
 
-/// Opens the file at its first use. It serves one request.
-pub(super) struct CommandReads {
-    path: PathBuf,
-    /// `Some(None)` if no command has read anything.
-    reader: Option<Option<Reader>>,
+/// By the kind, the length of the name, and its hash.
+type RowId = (u8, u16, i64);
+
+fn build_row_id(kind: RowKind, name: &str) -> RowId {
+    (kind as u8, name.len() as u16, xxh3_64(name.as_bytes()).cast_signed())
 }
 
-struct Reader {
-    connection: Connection,
-    has_keys: bool,
-    /// The lengths of the prefixes, and their rows. A write needs no query for the others.
-    prefix_lengths: Vec<usize>,
-    prefixes: FxHashSet<(u8, i64)>,
+/// Serves one request. It keeps the file open only for a query, because an open file is locked against the other commands.
+pub(super) struct CommandReads {
+    path: PathBuf,
+    /// The tokens of all prefixes, and of the keys that were asked for.
+    rows: FxHashMap<RowId, String>,
+    prefix_lengths: FxHashSet<u16>,
+    /// The keys that were asked for. With more than [`MAX_KEY_QUERIES`], `rows` has all keys.
+    queried_keys: Vec<RowId>,
 }
 
 impl CommandReads {
     pub fn new(directory: &Path) -> Self {
-        Self { path: directory.join(FILE_NAME), reader: None }
+        let (rows, prefix_lengths, queried_keys) = Default::default();
+        Self { path: directory.join(FILE_NAME), rows, prefix_lengths, queried_keys }
     }
 
-    /// A read must work on a full disk too, so a failure is only logged.
-    pub fn record_reads(&mut self, tokens: &[&ReadToken]) {
+    /// A prefix token without items is the start of a listing. A read must work on a full disk too, so a failure is only logged.
+    pub fn record_reads(&mut self, tokens: &[ReadToken]) {
         if tokens.is_empty() {
             return;
         }
-        self.reader = None;
+        self.queried_keys.clear();
         let mut result = insert_rows(&self.path, tokens);
         let is_damage = |error: &rusqlite::Error| {
             matches!(error.sqlite_error_code(), Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase))
@@ -87,51 +88,45 @@ impl CommandReads {
     }
 
     fn query_reads(&mut self, key: &str) -> rusqlite::Result<Vec<ReadToken>> {
-        let reader = match &mut self.reader {
-            Some(reader) => reader,
-            unopened => unopened.insert(self.path.exists().then(|| Reader::open(&self.path)).transpose()?),
-        };
-        let Some(reader) = reader else { return Ok(Vec::new()) };
-        let mut tokens = reader.find_listings(RowKind::Prefix, key)?;
-        if reader.has_keys {
-            tokens.extend(reader.find_row(RowKind::Key, key)?);
+        let id = build_row_id(RowKind::Key, key);
+        if self.queried_keys.len() <= MAX_KEY_QUERIES && !self.queried_keys.contains(&id) {
+            self.load_rows((self.queried_keys.len() < MAX_KEY_QUERIES).then_some(id))?;
+            self.queried_keys.push(id);
         }
-        if tokens.is_empty() { reader.find_listings(RowKind::UnfinishedPrefix, key) } else { Ok(tokens) }
+        let tokens = Vec::from_iter(self.iter_listings(RowKind::Prefix, key).chain(self.find_row(RowKind::Key, key)));
+        Ok(if tokens.is_empty() { self.iter_listings(RowKind::UnfinishedPrefix, key).collect() } else { tokens })
     }
-}
 
-impl Reader {
-    fn open(path: &Path) -> rusqlite::Result<Self> {
-        let connection = open_file(path)?;
+    /// Loads the prefixes, and the key `id` or else all keys.
+    fn load_rows(&mut self, id: Option<RowId>) -> rusqlite::Result<()> {
+        if !self.path.exists() {
+            return Ok(());
+        }
+        let connection = open_file(&self.path)?;
         connection.execute_batch(SCHEMA)?;
-        let has_keys = connection.prepare("SELECT 1 FROM reads WHERE kind = ?")?.exists([RowKind::Key as u8])?;
-        let rows: Vec<(u8, u16, i64)> = connection
-            .prepare("SELECT kind, name_bytes, hash FROM reads WHERE kind > ?")?
-            .query_map([RowKind::Key as u8], |row| row.try_into())?
-            .collect::<rusqlite::Result<_>>()?;
-        let prefix_lengths = FxHashSet::from_iter(rows.iter().map(|row| usize::from(row.1))).into_iter().collect();
-        let prefixes = rows.into_iter().map(|(kind, _, hash)| (kind, hash)).collect();
-        Ok(Self { connection, has_keys, prefix_lengths, prefixes })
-    }
-
-    fn find_listings(&self, kind: RowKind, key: &str) -> rusqlite::Result<Vec<ReadToken>> {
-        let prefixes = self.prefix_lengths.iter().filter_map(|&length| key.get(..length));
-        prefixes
-            .filter(|prefix| is_under_prefix(key.as_bytes(), prefix))
-            .filter(|prefix| self.prefixes.contains(&(kind as u8, hash_name(prefix.as_bytes()))))
-            .filter_map(|prefix| self.find_row(kind, prefix).transpose())
-            .collect()
-    }
-
-    fn find_row(&self, kind: RowKind, name: &str) -> rusqlite::Result<Option<ReadToken>> {
+        let condition = id.map_or("TRUE".to_owned(), |(kind, name_bytes, hash)| {
+            format!("kind > {kind} OR (kind = {kind} AND name_bytes = {name_bytes} AND hash = {hash})")
+        });
         let mut select =
-            self.connection.prepare_cached("SELECT token FROM reads WHERE kind = ? AND name_bytes = ? AND hash = ?")?;
-        let row = params![kind as u8, name.len() as i64, hash_name(name.as_bytes())];
-        let text: Option<String> = select.query_row(row, |row| row.get(0)).optional()?;
-        Ok(text.map(|text| {
-            let empty_read = || build_token(Selector::Prefix(String::new()), Cursor::default());
-            rename_token(&text.parse().unwrap_or_else(|_| empty_read()), name)
-        }))
+            connection.prepare(&format!("SELECT kind, name_bytes, hash, token FROM reads WHERE {condition}"))?;
+        for row in select.query_map([], |row| row.try_into())? {
+            let (kind, name_bytes, hash, token): (u8, u16, i64, String) = row?;
+            self.prefix_lengths.extend((kind != RowKind::Key as u8).then_some(name_bytes));
+            self.rows.insert((kind, name_bytes, hash), token);
+        }
+        Ok(())
+    }
+
+    fn iter_listings(&self, kind: RowKind, key: &str) -> impl Iterator<Item = ReadToken> {
+        let prefixes = self.prefix_lengths.iter().filter_map(move |&length| key.get(..usize::from(length)));
+        prefixes
+            .filter(move |prefix| is_under_prefix(key.as_bytes(), prefix))
+            .filter_map(move |prefix| self.find_row(kind, prefix))
+    }
+
+    fn find_row(&self, kind: RowKind, name: &str) -> Option<ReadToken> {
+        let build_empty_read = |_| build_token(Selector::Prefix(String::new()), Cursor::default());
+        Some(rename_token(&self.rows.get(&build_row_id(kind, name))?.parse().unwrap_or_else(build_empty_read), name))
     }
 }
 
@@ -143,7 +138,7 @@ fn rename_token(token: &ReadToken, name: &str) -> ReadToken {
 }
 
 /// Writes nothing if no row changes.
-fn insert_rows(path: &Path, tokens: &[&ReadToken]) -> rusqlite::Result<()> {
+fn insert_rows(path: &Path, tokens: &[ReadToken]) -> rusqlite::Result<()> {
     const UPSERT: &str = "INSERT INTO reads VALUES (?, ?, ?, ?)
         ON CONFLICT DO UPDATE SET token = excluded.token WHERE token != excluded.token AND ?";
     let mut connection = open_file(path)?;
@@ -153,10 +148,12 @@ fn insert_rows(path: &Path, tokens: &[&ReadToken]) -> rusqlite::Result<()> {
         let kind = match (&token.read.selector, token.read.coverage) {
             (Selector::Key { .. }, _) => RowKind::Key,
             (Selector::Prefix(_), Coverage::AllItems) => RowKind::Prefix,
-            (Selector::Prefix(_), _) => RowKind::UnfinishedPrefix,
+            (Selector::Prefix(_), Coverage::NoItems) => RowKind::UnfinishedPrefix,
+            (Selector::Prefix(_), Coverage::Conflicts) => continue,
         };
-        let (name, text) = (token.read.get_name().as_bytes(), rename_token(token, "").to_string());
-        let row = params![kind as u8, name.len() as i64, hash_name(name), text, kind != RowKind::UnfinishedPrefix];
+        let ((code, name_bytes, hash), text) =
+            (build_row_id(kind, token.read.get_name()), rename_token(token, "").to_string());
+        let row = params![code, name_bytes, hash, text, kind != RowKind::UnfinishedPrefix];
         transaction.prepare_cached(UPSERT)?.execute(row)?;
     }
     transaction.commit()

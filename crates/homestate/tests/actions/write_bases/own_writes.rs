@@ -89,3 +89,28 @@ fn service_supersedes_the_writes_of_its_earlier_actions_and_no_write_of_a_device
     assert_eq!(get_sorted_values(&mut world), ["checked in", "laptop"]);
     assert_eq!(world.log.list_items("\0predecessors/", None, 1).unwrap(), []);
 }
+
+#[test]
+fn put_supersedes_the_write_of_an_action_that_an_earlier_handle_has_submitted() {
+    let mut world = World::create();
+    world.submit(LAPTOP, build_write_action("booked"));
+    world.restart_device(LAPTOP);
+    world.get_store(LAPTOP).get(KEY).unwrap();
+    world.sync(LAPTOP);
+    world.get_store(LAPTOP).put(KEY, "paid").unwrap();
+    assert_eq!(get_sorted_values(&mut world), ["paid"]);
+}
+
+#[test]
+fn put_supersedes_the_write_of_its_callers_action_after_any_number_of_refused_ones() {
+    let mut world = World::create();
+    let reads = vec![world.get_store(LAPTOP).get(KEY).unwrap().token];
+    for index in 0..40 {
+        let action = Action { request_id: index.to_string(), reads: reads.clone(), ..build_write_action("booked") };
+        world.get_store(LAPTOP).submit_action_as(build_planner(), action).unwrap();
+        world.sync(LAPTOP);
+    }
+    assert_refused(&world.get_status(LAPTOP, "1"), Reason::StaleRead);
+    world.get_store(LAPTOP).import_as(build_planner(), &br#"{"key": "timer/oven", "value": "paid"}"#[..]).unwrap();
+    assert_eq!(get_sorted_values(&mut world), ["paid"]);
+}

@@ -533,3 +533,14 @@ def test_shard_restore_revives_no_credential_that_the_survivor_has(
         assert home.list_statuses(home.sign_token(iss=issuer)) == {200}
         is_auth = change == "auth"
         assert (home.list_statuses(home.gisela) if is_auth else stalled.list_statuses(old_token, "POST", path)) == {401}
+
+
+def test_cursor_of_approvals_names_no_action_of_an_excluded_scope(home: Household) -> None:
+    home.join_device(home.gisela, "laptop")
+    home.call(home.gisela, "scope/create", name="health")
+    for index in range(6):
+        home.submit_action(home.jonas, f"refill-{index}", "book", scope="health", payload="x" * 1_000_000)
+    home.submit_action(home.jonas, "trip", "book")
+    assert home.call(home.gisela, "action/approvals")["next_page"]
+    page = home.call(home.sign_token(scopes=[]), "action/approvals")
+    assert ([approval["request_id"] for approval in page["approvals"]], page.get("next_page")) == (["trip"], None)

@@ -86,12 +86,13 @@ fn dependency_with_more_overwrites_than_its_record_lists_hides_no_change() {
 
 #[test]
 fn scheduled_dependent_keeps_its_dependency_from_becoming_a_summary() {
-    for kind in ["timer", "book"] {
+    for (kind, has_success_write) in [("timer", false), ("timer", true), ("book", false), ("book", true)] {
         let mut world = World::create();
         world.get_store(LAPTOP).put("trip", "planned").unwrap();
         world.sync_all();
         let reads = vec![world.get_store(LAPTOP).get("trip").unwrap().token];
-        let (writes, writes_on_success) = (build_writes("trip", "pending"), build_writes("trip", "reserved"));
+        let writes = build_writes("trip", "pending");
+        let writes_on_success = if has_success_write { build_writes("trip", "reserved") } else { Vec::new() };
         let action = Action { writes, writes_on_success, executor: Executor::Device, ..Action::new("reserve", kind) };
         world.submit_and_sync(LAPTOP, action);
         let (depends_on, not_before) = (vec!["reserve".into()], Some(Timestamp(world.now_ms + 130 * DAY_MS)));

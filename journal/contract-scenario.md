@@ -1,0 +1,17 @@
+# The simulator's scenario of changing contracts
+
+The main scenario missed five bugs of the gate. It cancelled and expired no single action of a group in time, changed no kind's
+terms or member's role, and never had an unseen write between a dependent's read and its dependency's write.
+
+Adding these to it would have changed every recorded seed, and its checker must excuse much under faults. So `--contracts` is a
+scenario of its own: one authority, two stores, and a second log that is never compacted as the oracle. It checks refusals too.
+
+| First violation on 0.4.0, of 500 seeds | Seeds | Bug |
+|---|---:|---|
+| Committed although it was cancelled before it left | 316 | `cancelled-group-member-still-commits` |
+| Committed after its expiry | 133 | `expired-group-member-commits` |
+| A webhook started against the policy | 35 | `recheck-ignores-tightened-policy` |
+| Committed on a stale read | 7 | `compaction-hides-change-from-dependent` |
+| Decided against the policy for the current role | 5 | `demoted-member-keeps-role-for-held-action` |
+
+With the fixes 300 seeds pass. It has no device effects, no `writes_on_success` and no faults.

@@ -4,7 +4,10 @@
 //! or when everything that changed under it is what the model itself wrote. The reads of a deleted scope end once the
 //! model has been told.
 
-use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::{
+    collections::{BTreeMap, HashMap, HashSet, VecDeque},
+    sync::Arc,
+};
 
 use anyhow::{Result, bail};
 use homestate_api::{
@@ -18,7 +21,10 @@ use homestate_core::{
 };
 use serde_json::Value;
 
-use super::scopes::{NameTable, ScopedName};
+use super::{
+    delivery::{Delivery, DeliveryState},
+    scopes::{NameTable, ScopedName},
+};
 use crate::target::Target;
 
 /// Each costs a request in every write and action. The `writes_on_success` of an older action make the model's reads stale.
@@ -46,8 +52,8 @@ pub struct ReadLog {
     recent_writes: Vec<OwnWrite>,
     /// The writes to absorb again, because that failed or an older page has replaced their tokens.
     replayed_writes: Vec<OwnWrite>,
-    /// The deleted scopes that had a declared read, until [`Self::check_deleted_scopes`].
-    deleted_scope_names: Vec<String>,
+    /// The deleted scopes that had a declared read, each with the responses that have named it.
+    deleted_scopes: Vec<(String, Vec<Arc<Delivery>>)>,
 }
 
 impl ReadLog {
@@ -78,7 +84,7 @@ impl ReadLog {
         for (id, name) in self.names.remove_deleted_scopes(target).await? {
             let (is_kept, declared_count) = (|stored: &str| ScopeId::from_key(stored) != Some(id), self.declared.len());
             self.declared.retain(|(stored, _), _| is_kept(stored));
-            self.deleted_scope_names.extend((self.declared.len() < declared_count).then_some(name));
+            self.deleted_scopes.extend((self.declared.len() < declared_count).then_some((name, Vec::new())));
             self.item_tokens.retain(|key, _| is_kept(key));
             self.expected_writes.retain(|_, keys| keys.iter().all(|key| is_kept(key)));
             self.replayed_writes.retain(|(key, _)| is_kept(key));
@@ -86,9 +92,13 @@ impl ReadLog {
         Ok(())
     }
 
-    /// Fails once after [`Self::remove_deleted_scopes`] has dropped a declared read, on which the model may have planned.
-    pub fn check_deleted_scopes(&mut self) -> Result<()> {
-        match std::mem::take(&mut self.deleted_scope_names) {
+    /// Fails if [`Self::remove_deleted_scopes`] has dropped a declared read, on which the model may have planned, unless the
+    /// model had that error when it made the call of `delivery`.
+    pub fn check_deleted_scopes(&mut self, delivery: &Arc<Delivery>) -> Result<()> {
+        let is_delivered = |error: &Arc<Delivery>| error.get_state(delivery) == DeliveryState::Written;
+        self.deleted_scopes.retain(|(_, errors)| !errors.iter().any(is_delivered));
+        self.deleted_scopes.iter_mut().for_each(|(_, errors)| errors.push(delivery.clone()));
+        match Vec::from_iter(self.deleted_scopes.iter().map(|(name, _)| name)) {
             names if names.is_empty() => Ok(()),
             names => bail!(
                 "the scopes {names:?} were deleted after you recalled them, so nothing was submitted; plan again without \

@@ -432,7 +432,7 @@ impl Session {
         let attachment = match earlier {
             Some(earlier) => earlier,
             None => {
-                self.reads.check_deleted_scopes()?;
+                self.reads.check_deleted_scopes(&self.delivery)?;
                 // With the executor `none`, the action would be charged and the handler would not run.
                 let policy_executor = policy.take_kind(&action.kind).and_then(|kind| kind.executor);
                 let uses_handler = policy_executor.is_none() && self.effect_command.is_some();

@@ -285,3 +285,27 @@ fn a_page_that_was_fetched_before_an_own_write_keeps_that_write() {
     agent.call_tool("remember", r#"{"key": "note/2", "value": "third"}"#);
     assert_eq!(laptop.get_values("note/2"), ["third"]);
 }
+
+#[test]
+fn parallel_actions_are_all_stopped_by_the_deletion_of_a_recalled_scope() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    let daemon = laptop.start_daemon(&[]);
+    let signal_daemon = |signal| assert_eq!(unsafe { libc::kill(daemon.get_pid() as i32, signal) }, 0);
+    let mut agent = RawAgent::connect(&laptop, "true");
+    laptop.call(&["scope", "create", "trip"]);
+    agent.call_tool("recall", r#"{"scope": "trip", "key": "plan"}"#);
+    laptop.call(&["scope", "delete", "trip"]);
+    // No call is answered before both have arrived.
+    signal_daemon(libc::SIGSTOP);
+    assert!(unsafe { libc::waitpid(daemon.get_pid() as i32, &mut 0, libc::WUNTRACED) } > 0);
+    agent.send_call(2, "submit_action", r#"{"request_id": "flight", "kind": "book"}"#);
+    agent.send_call(3, "submit_action", r#"{"request_id": "hotel", "kind": "book"}"#);
+    agent.send_line(r#"{"jsonrpc": "2.0", "method": "ping", "id": 4}"#);
+    assert_eq!(agent.read_message()["id"], 4);
+    signal_daemon(libc::SIGCONT);
+    for line in [agent.read_line(), agent.read_line()] {
+        assert!(line.contains("were deleted"), "{line}");
+    }
+    assert!(agent.call_tool("submit_action", r#"{"request_id": "hotel", "kind": "book"}"#).contains("committed"));
+}

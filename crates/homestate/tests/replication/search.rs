@@ -72,7 +72,7 @@ fn words_match_in_any_script_and_encoding() {
             &[],
         ),
         ("{\"a\": NaN}\n{\"b\": \"{\\\"city\\\": \\\"Z\\\\u00fcrich\\\"}\"}", &["zürich nan"], &["u00fcrich"]),
-        (r#"open "C:\new\table""#, &["new table"], &[]),
+        (r#"[todo] open "C:\new\table""#, &["new table"], &[]),
     ];
     for (value, matching_queries, other_queries) in cases {
         store.put("k", value).unwrap();

@@ -54,28 +54,36 @@ pub(super) fn append_text(output: &mut String, text: &str) {
     output.push(' ');
 }
 
-/// Appends a UTF-8 `value`. If it starts as JSON does, the escapes of its strings are decoded.
+/// Appends a UTF-8 `value`. If it has only the tokens of JSON, the escapes of its strings are decoded.
 pub(super) fn append_value(output: &mut String, value: &[u8]) {
     if let Ok(text) = std::str::from_utf8(value) {
         append_unescaped(output, text, MAX_JSON_DEPTH);
     }
 }
 
-/// Only the strings are parsed, so numbers keep their text, and JSON Lines and `NaN` need no case.
-fn append_unescaped(output: &mut String, mut text: &str, depth: usize) {
-    if depth > 0
-        && text.trim_start_matches(['\u{feff}', ' ', '\t', '\r', '\n']).starts_with(['{', '[', '"'])
-        && text.contains('\\')
-    {
-        while let Some(start) = text.find('"') {
-            let mut strings = serde_json::Deserializer::from_str(&text[start..]).into_iter::<String>();
-            let Some(Ok(string)) = strings.next() else { break };
-            append_text(output, &text[..start]);
-            append_unescaped(output, &string, depth - 1);
-            text = &text[start + strings.byte_offset()..];
-        }
+fn append_unescaped(output: &mut String, text: &str, depth: usize) {
+    let length = output.len();
+    if !(depth > 0 && text.contains('\\') && append_json(output, text, depth)) {
+        output.truncate(length);
+        append_text(output, text);
     }
-    append_text(output, text);
+}
+
+/// Returns `false` if `text` has any other token. Only the strings are converted, so numbers keep their text, and JSON
+/// Lines and `NaN` need no case.
+fn append_json(output: &mut String, mut text: &str, depth: usize) -> bool {
+    let is_scalar = |token: &str| matches!(token, "" | "true" | "false" | "null") || token.parse::<f64>().is_ok();
+    loop {
+        let (scalars, rest) = text.split_at(text.find('"').unwrap_or(text.len()));
+        if !scalars.split(|character| "{}[]:, \t\r\n\u{feff}".contains(character)).all(is_scalar) {
+            return false;
+        }
+        append_text(output, scalars);
+        let mut strings = serde_json::Deserializer::from_str(rest).into_iter::<String>();
+        let Some(Ok(string)) = strings.next() else { return rest.is_empty() };
+        append_unescaped(output, &string, depth - 1);
+        text = &rest[strings.byte_offset()..];
+    }
 }
 
 /// Returns the FTS5 expression that requires each word of `query`, or `None` if it has no word.

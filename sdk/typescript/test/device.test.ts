@@ -198,6 +198,15 @@ for (const [name, setUp] of setups) {
       assert.deepEqual((await laptop.list("rule/")).items.map(getText), Array(keys.length).fill("last"));
     });
 
+    test("a queued write keeps the arguments of its call", async (context) => {
+      const { laptop } = await setUp(context);
+      const batch = [{ key: "seat", value: "window" }];
+      const writes = [laptop.put("seat", "aisle"), laptop.write(batch)];
+      batch[0] = { key: "meal", value: "vegan" };
+      await Promise.all(writes);
+      assert.deepEqual([getText(await laptop.get("seat")), getText(await laptop.get("meal"))], ["window", undefined]);
+    });
+
     test("an invalid charge keeps the result", async (context) => {
       const { laptop } = await setUp(context);
       const worker = await laptop.startEffectHandler(() => new EffectResult("PNR123", 19.99));

@@ -137,6 +137,8 @@ fn interrupted_spend_whose_marker_is_destroyed_is_uploaded_only_after_its_guard_
         crate::overwrite_bytes(&database, &[!bytes[offset]], offset as u64);
     }
     crate::overwrite_bytes(&database, &[0xff; 512], 0);
+    // Windows moves no open file.
+    drop(database);
     let mount_point = Arc::new(MountPoint(Mutex::default()));
     reopen_store(&mut world, &directory, mount_point.clone());
     assert_sync_refused(&mut world);

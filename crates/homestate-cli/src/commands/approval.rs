@@ -74,6 +74,11 @@ impl Page for ApprovalList {
                 .map(|spend| format!("spends {} minor units of {currency} from {}", spend.amount, spend.budget)),
         );
         lines.extend(approval.group_id.iter().map(|group_id| format!("in group {group_id}")));
+        lines.extend(approval.group_actions.iter().map(|action| {
+            let currency = action.currency.as_deref().unwrap_or_default();
+            let spend = action.spend.as_ref().map(|spend| format!(" for {} minor units of {currency}", spend.amount));
+            format!("which commits {}{}", action.kind, spend.unwrap_or_default())
+        }));
         lines.extend(approval.payload.iter().map(|payload| format!("payload {}", payload.as_str())));
         lines.extend(approval.writes.iter().map(format_write));
         lines.extend(approval.writes_on_success.iter().map(|write| format!("on success {}", format_write(write))));

@@ -5,6 +5,7 @@
 
 mod browser;
 mod family;
+mod statements;
 
 use base64::{Engine, engine::general_purpose::STANDARD};
 use serde_json::json;

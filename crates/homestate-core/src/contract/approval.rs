@@ -3,11 +3,13 @@
 //! An answer only stores a verdict and makes the action due. The gate then checks the whole contract again, as after any
 //! other hold. The verdict has the content hash, and a request id commits once, so it binds one content, once.
 
+use std::collections::{BTreeMap, btree_map::Entry};
+
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ActionId, ActionWrite, ApprovalAnswer, ApprovalRule, Cause, ContentHash, Decision, Executor, PendingApproval,
-    Reason, Response, Submission, Verdict,
+    ActionId, ActionWrite, ApprovalAnswer, ApprovalRule, Cause, ContentHash, Decision, Executor, GroupedAction,
+    PendingApproval, Reason, Response, Spend, Submission, Verdict,
     gate::{CheckResult, build_shortfall_cause, build_unknown_budget_cause},
     get_kind_policy, get_policy, get_record_or_hold,
     hold::{self, Condition, Content, HoldIndex},
@@ -206,13 +208,32 @@ fn qualify_request_id(view: &mut dyn ItemView, request_id: &str) -> Result<Strin
     }
 }
 
+fn find_currency(view: &mut dyn ItemView, spend: Option<&Spend>) -> Result<Option<String>> {
+    spend.map(|spend| Ok(escrow::get_budget_status(view, &spend.budget, None)?.currency)).transpose()
+}
+
+fn list_grouped_actions(
+    view: &mut dyn ItemView,
+    device: DeviceId,
+    request_ids: &[String],
+) -> Result<Vec<GroupedAction>> {
+    let mut actions = Vec::new();
+    for request_id in request_ids {
+        if let Some(Content { submission, .. }) = hold::get_content(view, &ActionId::new(request_id, device))? {
+            let currency = find_currency(view, submission.spend.as_ref())?;
+            actions.push(GroupedAction { kind: submission.kind, spend: submission.spend, currency });
+        }
+    }
+    Ok(actions)
+}
+
 /// Returns a page of the actions after `after` that wait for an approver, and that the principal may read.
 pub(super) fn list_approvals(context: &mut Context<'_>, after: Option<&ActionId>) -> Result<Response> {
     let (view, principal) = (&mut *context.transaction, context.principal);
     let (policy, mut entries) = (get_policy(view)?, HoldIndex::load(view)?.0);
     entries.retain(|(id, entry)| Some(id) > after && context.now_ms < entry.expires_at_ms);
     entries.sort_by(|(left, _), (right, _)| left.cmp(right));
-    let (mut approvals, mut byte_count) = (Vec::new(), 0);
+    let (mut approvals, mut byte_count, mut groups) = (Vec::new(), 0, BTreeMap::new());
     for (id, entry) in entries {
         if matches!(entry.condition, Condition::Approval { is_due: false, .. })
             && let Some(Decision::Held(hold)) = get_record_or_hold(view, &id)?.map(|record| record.decision)
@@ -224,7 +245,15 @@ pub(super) fn list_approvals(context: &mut Context<'_>, after: Option<&ActionId>
             if byte_count >= MAX_PAGE_VALUE_BYTES {
                 return Ok(Response::Approvals { approvals, has_more: true });
             }
-            let budget = submission.spend.as_ref().map(|spend| escrow::get_budget_status(view, &spend.budget, None));
+            let group_actions = match submission.get_group() {
+                Some(group) => match groups.entry((id.device, group.request_ids.clone())) {
+                    Entry::Occupied(entry) => Vec::clone(entry.get()),
+                    Entry::Vacant(entry) => {
+                        entry.insert(list_grouped_actions(view, id.device, &group.request_ids)?).clone()
+                    }
+                },
+                None => Vec::new(),
+            };
             let convert = |write: PreparedWrite| ActionWrite { key: write.key, value: write.value };
             let approval = PendingApproval {
                 is_approver: may_approve(view, rule, &submission, principal)?,
@@ -234,8 +263,9 @@ pub(super) fn list_approvals(context: &mut Context<'_>, after: Option<&ActionId>
                 kind: submission.kind,
                 scope: None,
                 content_hash: format_hash(submission.content_hash),
+                currency: find_currency(view, submission.spend.as_ref())?,
                 spend: submission.spend,
-                currency: budget.transpose()?.map(|budget| budget.currency),
+                group_actions,
                 payload: submission.payload,
                 writes: submission.writes.into_iter().map(convert).collect(),
                 writes_on_success: submission.extension.writes_on_success.into_iter().map(convert).collect(),

@@ -86,13 +86,14 @@ pub use crate::model::{
     ActionState, ActionStatus, ActionWrite, ApprovalAnswer, ApprovalRule, Approver, Attempt, AuditedRead, Author,
     Cause, Charge, Commit, Consistency, ContentHash, ContestState, ContestedCause, Decision, Dispatch, Effect,
     EffectResult, EffectState, Event, Executor, Extension, Fingerprint, GRANT_PREFIX, GateReply, GroupMembership,
-    GroupStatus, Hold, JsonText, KeyChange, KindPolicy, MAX_GROUP_ACTIONS, MAX_NAMED_CHANGES, MAX_OVERWRITES,
-    MAX_RESULT_BYTES, OVERWRITES_PREFIX, OnUnavailable, Outbox, OutboxEntry, Outcome, Overwrites, POLICY_KEY,
-    PendingApproval, Permit, Policy, Predecessors, Process, Reason, RecordDetails, Relations, RepeatedTransaction,
-    Report, Request, Response, Spend, StoredPolicy, Submission, SummaryPass, Timestamp, Transition, Verdict, WriteId,
-    Writers, apply_transition, check_write_permission, get_kind_policy, get_lost_commit, get_policy, get_record,
-    get_record_or_hold, get_record_position, has_lost_fingerprint, is_same_content, list_actions, list_policies,
-    list_unrefused_actions, record_lost_commits, resolve_action, validate_group_size, write_record,
+    GroupStatus, GroupedAction, Hold, JsonText, KeyChange, KindPolicy, MAX_GROUP_ACTIONS, MAX_NAMED_CHANGES,
+    MAX_OVERWRITES, MAX_RESULT_BYTES, OVERWRITES_PREFIX, OnUnavailable, Outbox, OutboxEntry, Outcome, Overwrites,
+    POLICY_KEY, PendingApproval, Permit, Policy, Predecessors, Process, Reason, RecordDetails, Relations,
+    RepeatedTransaction, Report, Request, Response, Spend, StoredPolicy, Submission, SummaryPass, Timestamp,
+    Transition, Verdict, WriteId, Writers, apply_transition, check_write_permission, get_kind_policy, get_lost_commit,
+    get_policy, get_record, get_record_or_hold, get_record_position, has_lost_fingerprint, is_same_content,
+    list_actions, list_policies, list_unrefused_actions, record_lost_commits, resolve_action, validate_group_size,
+    write_record,
 };
 pub use crate::model::{predecessors::MAX_PREDECESSORS, record::limit_read_positions};
 use crate::{

@@ -75,7 +75,19 @@ pub struct PendingApproval {
     pub writes: Vec<ActionWrite>,
     pub writes_on_success: Vec<ActionWrite>,
     pub group_id: Option<String>,
+    /// Every action of its group, this one included. They commit together, also those that need no approval.
+    #[serde(default)]
+    pub group_actions: Vec<GroupedAction>,
     pub expires_at_ms: i64,
     /// The member that asked is an approver of the action.
     pub is_approver: bool,
+}
+
+/// An action that an approval releases.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct GroupedAction {
+    pub kind: String,
+    pub spend: Option<Spend>,
+    /// Of the spend's budget.
+    pub currency: Option<String>,
 }

@@ -34,7 +34,7 @@ pub(crate) mod write;
 
 pub use self::{
     action::{Action, Consistency, ContentHash, Executor, MAX_RESULT_BYTES, OnUnavailable, Spend, Submission},
-    approval::{ApprovalAnswer, ApprovalRule, PendingApproval, Verdict},
+    approval::{ApprovalAnswer, ApprovalRule, GroupedAction, PendingApproval, Verdict},
     audit::{ActionAudit, ActionList, ActionQuery, Approver, AuditedRead},
     cause::{Author, Cause, MAX_NAMED_CHANGES},
     content_hash::is_same_content,

@@ -5,7 +5,7 @@ import { renderAudit } from "./audit.js";
 import { dismissAction, loadDismissals } from "./dismissals.js";
 import { createButton, createElement, createField, createSelect, describeScope, joinFacts, renderKey, renderNote, renderPagedRows } from "./elements.js";
 import { describeAction, describeSettledAction, formatAge, formatAmount, formatValue } from "./format.js";
-import { describeAuthor, findCurrency, getDeviceName, isDeviceRemoved, isOwner } from "./household.js";
+import { describeAuthor, describeExtent, findCurrency, getDeviceName, isDeviceRemoved, isOwner } from "./household.js";
 import { h } from "./preact.js";
 import { readQuery } from "./queries.js";
 
@@ -33,6 +33,11 @@ function formatDetail(state, { detail, kind, spend }) {
   if (!excess) return detail.replace(/\b[0-9a-f]{16}\b/g, (device) => getDeviceName(state, device));
   const currency = findCurrency(state, spend?.budget ?? state.policy.kinds[kind]?.budget);
   return `It costs ${formatAmount(Number(excess[1]), currency)}, and the most for one is ${formatAmount(Number(excess[2]), currency)}.`;
+}
+
+function describeSpend(state, { spend, charged }) {
+  const format = (amount) => formatAmount(amount, findCurrency(state, spend.budget));
+  return charged === null || charged === spend.amount ? format(spend.amount) : `${format(charged)} charged, ${format(spend.amount)} declared`;
 }
 
 function renderChange(state, { key, scope, device, member, time_ms }) {
@@ -63,7 +68,7 @@ function renderAction(state, row) {
       action.request_id,
       describeScope(action.scope),
       `from ${describeAuthor(state, action.device)}`,
-      action.spend && formatAmount(action.spend.amount, findCurrency(state, action.spend.budget)),
+      action.spend && describeSpend(state, action),
       timeMs && formatAge(timeMs),
     ]),
     text && createElement("p", "", text),
@@ -81,7 +86,7 @@ export function renderAttention(state) {
   const getPosition = (action) => action.decided_at_position ?? 0;
   const rows = state.actions.map((action) => ({ action, ...describeAction(action, (label) => isDismissed(action, label)) })).filter((row) => row.label);
   rows.sort((left, right) => left.rank - right.rank || getPosition(right.action) - getPosition(left.action));
-  return renderPagedRows(state, "attentionPage", rows, getRowKey, (row) => renderAction(state, row), "Nothing is held, refused, contested or unknown.");
+  return renderPagedRows(state, "attentionPage", rows, getRowKey, (row) => renderAction(state, row), `Nothing is held, refused, contested or unknown${describeExtent(state)}.`);
 }
 
 export function renderHistory(state) {

@@ -5,6 +5,15 @@ import { createButton, createElement, describeScope, joinFacts, renderNote, rend
 import { formatAge, formatAmount, formatValue } from "./format.js";
 import { describeAuthor } from "./household.js";
 
+/** The actions of a group commit together, so an approval may release some that need none. */
+function renderGroup({ group_actions: actions }) {
+  const totals = new Map();
+  for (const { spend, currency } of actions) if (spend) totals.set(currency, (totals.get(currency) ?? 0) + spend.amount);
+  const describe = ({ kind, spend, currency }) => (spend ? `${kind} (${formatAmount(spend.amount, currency)})` : kind);
+  const total = Array.from(totals, ([currency, amount]) => formatAmount(amount, currency)).join(" and ");
+  return actions.length > 1 && createElement("p", "warning", `These commit together${total && `, for ${total} in all`}: ${actions.map(describe).join(", ")}.`);
+}
+
 export function renderApprovals(state) {
   if (state.approvals === null) return renderNote("Approvals need a connection to the cloud.");
   const renderWrite = (prefix) => ({ key, value, value_base64 }) =>
@@ -24,6 +33,7 @@ export function renderApprovals(state) {
       "",
       createElement("div", "row", createElement("h3", "", approval.kind), spend && createElement("b", "", formatAmount(spend.amount, approval.currency))),
       joinFacts([...facts, approval.group_id && `in group ${approval.group_id}`]),
+      renderGroup(approval),
       approval.payload !== null && createElement("pre", "", JSON.stringify(approval.payload, null, 2)),
       ...approval.writes.map(renderWrite("It")),
       ...approval.writes_on_success.map(renderWrite("If it succeeds, it")),

@@ -34,21 +34,28 @@ function renderBudget(state, budget) {
 
 function renderAllowanceForm(state, parents) {
   const members = [...new Set(state.devices.filter((info) => !info.removed).map((info) => info.member))].sort();
-  const member = members.find((name) => name === state.view.allowanceMember) ?? members[0];
+  const member = members.find((name) => name === state.view.allowanceMember);
   const parent = parents.find((budget) => budget.name === state.view.allowanceParent) ?? parents[0];
-  const existing = state.budgets.find((budget) => budget.member === member && budget.parent === parent.name);
+  const existing = state.budgets.find((budget) => member && budget.member === member && budget.parent === parent.name);
   const period = existing?.period ?? parent.period;
   const saveAllowance = async () => {
+    if (!member) throw new Error("select a member.");
     const name = existing?.name ?? `${member}-${parent.name}`;
-    if (!existing && state.budgets.some((budget) => budget.name === name)) throw new Error(`another budget is named ${name}.`);
+    // An ended allowance keeps its name and its parent.
+    const isTaken = (budget) => budget.name === name && (budget.member || budget.parent !== parent.name);
+    if (!existing && state.budgets.some(isTaken)) throw new Error(`another budget is named ${name}.`);
     const limit = parseAmount(state.view.allowanceAmount ?? "", parent.currency);
     await callOperation("budget/set", { name, limit, currency: parent.currency, period, parent: parent.name, member });
   };
+  // A budget cannot be deleted, and its spending stays in its parent's.
+  const endAllowance = () => callOperation("budget/set", { name: existing.name, limit: 0, escrow: 0, currency: existing.currency, period, member: "" });
   const fields = [
-    createSelect(state, "Member", "allowanceMember", members.map((name) => [name, name])),
+    createSelect(state, "Member", "allowanceMember", [["", "Select…"], ...members.map((name) => [name, name])]),
     createSelect(state, "Counts against", "allowanceParent", parents.map(({ name }) => [name, name])),
     createField(state, `${parent.currency} per ${period}`, "allowanceAmount", { inputmode: "decimal" }),
     createButton(state, existing ? "Change it" : "Set it", [member, parent.name], saveAllowance),
+    existing && createButton(state, "End it", [member, parent.name], endAllowance),
+    member && renderNote(`With an allowance, ${member} can spend only that, and nothing else of ${parent.name}.`),
   ];
   const onToggle = (event) => state.updateView({ isAllowanceOpen: event.currentTarget.open });
   const content = state.view.isAllowanceOpen && createElement("div", "fields", fields);

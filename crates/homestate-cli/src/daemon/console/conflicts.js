@@ -3,7 +3,7 @@
 import { callOperation, listPages } from "./api.js";
 import { PAGE_ROW_COUNT, createButton, createElement, createField, getItemId, renderKey, renderNote, renderPagedRows } from "./elements.js";
 import { formatAge, formatConflictValue } from "./format.js";
-import { findWriteRestriction, getDeviceName } from "./household.js";
+import { describeExtent, findWriteRestriction, getDeviceName } from "./household.js";
 
 /** Returns the conflicts that match the view's text, at least through its next page, and their number. */
 export async function fetchConflicts({ conflictText = "", conflictPage = 0 }, scopeNames, defaultScopeCount) {
@@ -27,7 +27,7 @@ export function renderVersions(state, item) {
       "version",
       renderNote(`${getDeviceName(state, version.device)}, ${formatAge(version.timestamp_ms)}`),
       createElement("pre", "", formatConflictValue({ value, value_base64, deleted, unreadable }, versions, 10000)),
-      !restriction && !unreadable && createButton(state, deleted ? "Delete it" : "Keep this", [version.version, versions.map((live) => live.version)], () =>
+      !findWriteRestriction(state, item, deleted) && !unreadable && createButton(state, deleted ? "Delete it" : "Keep this", [version.version, versions.map((live) => live.version)], () =>
         callOperation("write", { scope, writes: [{ key, value, value_base64, deleted, replaces: token }] }),
       ),
     );
@@ -40,6 +40,6 @@ export function renderConflicts(state) {
   const hasField = totalCount > PAGE_ROW_COUNT || state.view.conflictText !== undefined;
   return [
     hasField && createField(state, "Key or value", "conflictText", { type: "search" }, { conflictPage: 0 }),
-    renderPagedRows(state, "conflictPage", items, getItemId, renderItem, state.view.conflictText ? "No conflict matches." : "No conflicts.", totalCount),
+    renderPagedRows(state, "conflictPage", items, getItemId, renderItem, state.view.conflictText ? "No conflict matches." : `No conflicts${describeExtent(state)}.`, totalCount),
   ];
 }

@@ -63,7 +63,8 @@ export function describeAction(action, isDismissed = () => false) {
 
 /** As `describeAction`, for an action that needs no attention. */
 export function describeSettledAction({ outcome }) {
-  return outcome === "failed" ? { label: "Failed", tone: "muted", text: `${OUTCOMES.failed}.` } : { label: outcome ? "Done" : "Committed", tone: "good" };
+  if (!outcome) return { label: "Committed", tone: "muted", text: "It has no outcome yet, so any effect may still have to run." };
+  return outcome === "failed" ? { label: "Failed", tone: "muted", text: `${OUTCOMES.failed}.` } : { label: "Done", tone: "good" };
 }
 
 /** Returns the minor units of `text`. A separator is a decimal one, so "1,000" euros is an error and not one euro. */

@@ -21,14 +21,19 @@ export function isDeviceRemoved(state) {
 export const isOwner = (state) => !isDeviceRemoved(state) && findDevice(state, state.status.device)?.role === "owner";
 
 /** Returns why this device may not write the item, or null. */
-export function findWriteRestriction(state, { scope, key }) {
+export function findWriteRestriction(state, { scope, key }, isDelete = false) {
   if (isDeviceRemoved(state)) return "This device was removed from the household.";
   const { role, member } = findDevice(state, state.status.device) ?? {};
+  // Anyone may delete a grant, whatever the policy's writers.
+  if (!scope && key.startsWith("grant/")) return role === "owner" || isDelete ? null : "Only owners may change a grant.";
   const isExcluded = ([prefix, { roles = [], members = [] }]) => key.startsWith(prefix) && !roles.includes(role) && !members.includes(member);
   const [, writers] = (!scope && Object.entries(state.policy.writers ?? {}).find(isExcluded)) || [];
   if (!writers) return null;
   const names = [...(writers.roles ?? []).map((name) => `${name}s`), ...(writers.members ?? [])];
   return names.length === 0 ? "Nobody may change this." : `Only ${new Intl.ListFormat("en").format(names)} may change this.`;
 }
+
+/** Ends a statement that something is absent. A leaf lacks other devices' actions, and most items. */
+export const describeExtent = (state) => (state.subscription.leaf ? " among what this device stores" : "");
 
 export const findCurrency = (state, budgetName) => state.budgets.find((budget) => budget.name === budgetName)?.currency;

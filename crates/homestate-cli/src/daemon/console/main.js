@@ -70,8 +70,8 @@ async function refreshState() {
 }
 
 async function fetchState() {
-  const [status, { devices }, unsynced, { budgets }, policy, { scopes }, actions] = await Promise.all([
-    ...["status", "device/list", "unsynced", "budget/list", "policy/show", "scope/list"].map((name) => callOperation(name)),
+  const [status, { devices }, unsynced, { budgets }, policy, { scopes }, subscription, actions] = await Promise.all([
+    ...["status", "device/list", "unsynced", "budget/list", "policy/show", "scope/list", "scope/subscription"].map((name) => callOperation(name)),
     listActions(),
     refreshQueries(),
   ]);
@@ -83,7 +83,7 @@ async function fetchState() {
     unsynced.item_count += item_count;
   }
   const hasApprovalRule = Object.values(policy.kinds).some((kind) => kind.approval);
-  state = { status, devices, conflicts, unsynced, budgets, policy, scopeNames, hasApprovalRule, actions };
+  state = { status, devices, conflicts, unsynced, budgets, policy, scopeNames, subscription, hasApprovalRule, actions };
   if (hasApprovalRule && !approvals.isFetching) refreshApprovals(status.connected);
 }
 

@@ -52,8 +52,8 @@ function renderItem(state, item) {
   const draft = { scope, key, token, text: version.value, hasCrLf: /\r\n/.test(version.value) && !/(?<!\r)\n/.test(version.value) };
   const deleteItem = async () => confirm(`Delete ${key} on every device?`) && callOperation("delete", { scope, key, replaces: token });
   const buttons = [
-    version.value !== undefined && !state.view.draft && createViewButton(state, "Edit", { draft }),
-    createButton(state, "Delete", version.version, deleteItem),
+    !restriction && version.value !== undefined && !state.view.draft && createViewButton(state, "Edit", { draft }),
+    !findWriteRestriction(state, item, true) && createButton(state, "Delete", version.version, deleteItem),
   ];
   return createElement(
     "article",
@@ -61,12 +61,25 @@ function renderItem(state, item) {
     heading,
     createElement("pre", "", formatValue(version, 2000)),
     renderNote(`${describeAuthor(state, version.device)}, ${formatAge(version.timestamp_ms)}`),
-    restriction ? renderNote(restriction) : createElement("div", "buttons", buttons),
+    restriction && renderNote(restriction),
+    createElement("div", "buttons", buttons),
   );
 }
 
+/** Returns the prefixes of a leaf that stores only a part of `scope`. It can list only within one of them. */
+function listPartialPrefixes({ subscription: { leaf, prefixes } }, scope) {
+  return leaf && !scope && !prefixes.includes("") ? prefixes : [];
+}
+
+function renderPrefixChoice(state, scope) {
+  const prefixes = listPartialPrefixes(state, scope);
+  const buttons = prefixes.map((memoryPrefix) => createViewButton(state, memoryPrefix, { memoryPrefix, memoryPages: [] }));
+  return prefixes.length > 1 && createElement("div", "buttons", renderNote(`Showing ${state.view.memoryPrefix || prefixes[0]}`), buttons);
+}
+
 function readPage(state, scope) {
-  const { memoryQuery = "", memoryPrefix: prefix = "", memoryPages: pages = [] } = state.view;
+  const { memoryQuery = "", memoryPages: pages = [] } = state.view;
+  const prefix = state.view.memoryPrefix || (listPartialPrefixes(state, scope)[0] ?? "");
   return memoryQuery.trim()
     ? readQuery("search", { scope, prefix, query: memoryQuery, limit: SEARCH_HIT_COUNT })
     : readQuery("list", { scope, prefix, limit: PAGE_ITEM_COUNT, page: pages.at(-1) });
@@ -76,11 +89,12 @@ function renderResults(state, scope) {
   const { memoryPages: pages = [], draft } = state.view;
   const { response, error } = readPage(state, scope);
   const items = (response?.items ?? []).map((item) => ({ ...item, scope }));
+  const emptyText = state.scopeNames.length > 0 ? `Nothing matches in ${scope ? `scope ${scope}` : "the items for everyone"}. Each scope is searched by itself.` : "Nothing matches.";
   const isEdited = (item) => draft?.token && getItemId(item) === getItemId(draft);
   return [
     // The draft stays when its item leaves the results.
     draft && !items.some(isEdited) && renderEditor(state, draft),
-    renderRows(items, getItemId, (item) => (isEdited(item) ? renderEditor(state, draft) : renderItem(state, item)), error ?? (response ? "Nothing matches." : "Loading…")),
+    renderRows(items, getItemId, (item) => (isEdited(item) ? renderEditor(state, draft) : renderItem(state, item)), error ?? (response ? emptyText : "Loading…")),
     response?.has_more && renderNote(`These are the best ${items.length}. Add a word to narrow the search.`),
     createElement(
       "div",
@@ -99,6 +113,8 @@ function renderErasure(state, scope) {
   // A leaf would erase the household's items that it does not store.
   if (!readPage(state, scope).response) return null;
   if (prefix) {
+    const rulePrefixes = Object.keys(state.policy.writers ?? {}).filter((name) => name.startsWith(prefix));
+    if ([prefix, ...rulePrefixes].some((key) => findWriteRestriction(state, { scope, key }, true))) return null;
     const consequence = `This erases every key that starts with ${prefix}${location}`;
     return createErasureButton(state, "Erase all of these", prefix, consequence, () => callOperation("erase", { scope, prefix }));
   }
@@ -116,8 +132,9 @@ export function renderMemory(state) {
       createField(state, "Words", "memoryQuery", { type: "search" }, reset),
       createField(state, "Key starts with", "memoryPrefix", {}, reset),
       state.scopeNames.length > 0 && !isAdding && renderScopeSelect(state, "Scope"),
-      !state.view.draft && !isDeviceRemoved(state) && createViewButton(state, "Add", { memoryScope: scope, draft: { key: state.view.memoryPrefix ?? "", text: "" } }),
+      !state.view.draft && !findWriteRestriction(state, { scope, key: state.view.memoryPrefix ?? "" }) && createViewButton(state, "Add", { memoryScope: scope, draft: { key: state.view.memoryPrefix ?? "", text: "" } }),
     ),
+    renderPrefixChoice(state, scope),
     renderResults(state, scope),
     renderErasure(state, scope),
   ];

@@ -7,7 +7,7 @@ import { renderBudgets } from "./budgets.js";
 import { renderConflicts } from "./conflicts.js";
 import { createElement, createErasureButton, getItemId, renderKey, renderNote, renderRows } from "./elements.js";
 import { formatAge, formatValue } from "./format.js";
-import { getDeviceName, isOwner } from "./household.js";
+import { describeExtent, getDeviceName, isOwner } from "./household.js";
 import { renderMemory } from "./memory.js";
 import { h } from "./preact.js";
 
@@ -71,9 +71,14 @@ function renderUnsynced({ unsynced, status }) {
   ];
 }
 
+function renderSubscription({ subscription: { leaf, prefixes, scopes } }) {
+  const parts = [...prefixes.map((prefix) => (prefix ? `the keys under ${prefix}` : "the items for everyone")), ...scopes.map((name) => `scope ${name}`), "its own actions"];
+  return leaf && h("p", { id: "subscription", class: "muted" }, `This device stores only ${new Intl.ListFormat("en").format(parts)}.`);
+}
+
 function renderTab(state, tab) {
   const renderSection = (title, id, render) => h("section", null, h("h2", null, title), h("div", { id }, render(state)));
-  if (tab === "#history") return h("main", null, renderSection("Every action, newest first", "action-history", renderHistory));
+  if (tab === "#history") return h("main", null, renderSection(`Every action${describeExtent(state)}, newest first`, "action-history", renderHistory));
   if (tab === "#memory") return h("main", null, renderSection("What the assistant remembers", "items", renderMemory));
   return createElement(
     "main",
@@ -102,6 +107,6 @@ export function renderPage(state, error) {
   return [
     h("header", null, h("h1", { id: "household" }, state?.status.household_name ?? "homestate"), h("p", { id: "connection", role: "status" }, state && renderConnection(state))),
     h("p", { id: "error", role: "alert", hidden: !error }, error),
-    state && [h("nav", null, Object.entries(TAB_TITLES).map(renderLink)), renderTab(state, tab)],
+    state && [h("nav", null, Object.entries(TAB_TITLES).map(renderLink)), renderSubscription(state), renderTab(state, tab)],
   ];
 }

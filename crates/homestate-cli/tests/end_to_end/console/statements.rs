@@ -1,0 +1,110 @@
+//! The console says only what is true, and offers only what can succeed.
+
+use serde_json::json;
+
+use super::browser::Browser;
+use crate::support::*;
+
+#[test]
+#[ignore = "needs Chromium and chromedriver"]
+fn console_of_a_leaf_says_what_it_stores_and_shows_its_items() {
+    let fixture = Fixture::start();
+    let leaf = fixture.get_device("leaf");
+    let invite = fixture.create_invite(&fixture.household, "owner");
+    leaf.call(&["join", "--name=leaf", "--prefixes=rule/,timer/", &invite]);
+    leaf.call(&["sync"]);
+    leaf.call(&["put", "rule/seat", "aisle"]);
+    leaf.call(&["put", "timer/tea", "five minutes"]);
+    let _daemon = leaf.start_daemon(&[]);
+    let browser = Browser::open_console(&leaf);
+    browser.wait_for_text("subscription", "only the keys under rule/, the keys under timer/");
+    ["actions", "conflicts"].iter().for_each(|id| browser.wait_for_text(id, "among what this device stores"));
+    browser.click_element("//a[. = 'Memory']");
+    browser.wait_for_text("items", "aisle");
+    browser.click_element("//button[. = 'timer/']");
+    browser.wait_for_text("items", "five minutes");
+}
+
+#[test]
+#[ignore = "needs Chromium and chromedriver"]
+fn console_shows_all_that_an_approval_releases_and_the_real_charge() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    let phone = fixture.join_household(&fixture.household, "phone", "member");
+    laptop.set_up_contracts();
+    let policy = json!({ "kinds": { "game": { "approval": { "roles": ["owner"] } }, "chair": {} } });
+    laptop.run_with_input(&["policy", "set", "-"], policy.to_string()).expect_json(0);
+    phone.call(&["sync"]);
+    let build_action = |kind: &str, amount: u64| {
+        let spend = json!({ "budget": "weekly", "amount": amount });
+        json!({ "request_id": kind, "kind": kind, "spend": spend, "payload": Vec::from_iter(0..40) })
+    };
+    let group = json!({ "group_id": "cart", "actions": [build_action("game", 3000), build_action("chair", 9000)] });
+    let daemons = [phone.start_daemon(&[]), laptop.start_daemon(&[])];
+    let client = crate::http::HttpClient::for_daemon(&daemons[0]);
+    client.post("action/submit-group", json!({ "group": group, "timeout_s": 0.1 }));
+    let browser = Browser::open_console(&laptop);
+    browser.wait_for_text("approvals", "for €120.00 in all: game (€30.00), chair (€90.00)");
+    let is_clipped =
+        "[...document.querySelectorAll('#approvals pre')].map((pre) => pre.scrollHeight > pre.clientHeight)";
+    assert_eq!(browser.evaluate(is_clipped), json!([false]));
+
+    browser.click_element("//button[. = 'Approve']");
+    browser.click_element("//a[. = 'History']");
+    browser.wait_for_text("action-history", "any effect may still have to run");
+    laptop.call(&["action", "report", "chair", "--outcome=succeeded", "--charged=4000"]);
+    browser.wait_for_text("action-history", "€40.00 charged, €90.00 declared");
+    browser.click_element("//article[.//h3 = 'chair']//summary");
+    browser.wait_for_text("action-history", "only on the device that submitted it");
+}
+
+#[test]
+#[ignore = "needs Chromium and chromedriver"]
+fn console_explains_an_allowance_and_ends_it() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    laptop.set_up_contracts();
+    laptop.run_with_input(&["policy", "set", "-"], r#"{"kinds": {"gift": {}}}"#).expect_json(0);
+    let _daemon = laptop.start_daemon(&[]);
+    let browser = Browser::open_console(&laptop);
+    browser.click_element("//summary[. = 'Set an allowance']");
+    browser.type_text("//input[@name = 'allowanceAmount']", "20");
+    browser.click_element("//button[. = 'Set it']");
+    browser.wait_for_text("error", "select a member");
+    browser.click_element("//option[. = 'gisela']");
+    browser.wait_for_text("budgets", "nothing else of weekly");
+    browser.click_element("//button[. = 'Set it']");
+    let spend = |request_id: &str, exit_code| {
+        let action =
+            json!({ "request_id": request_id, "kind": "gift", "spend": { "budget": "weekly", "amount": 5000 } });
+        laptop.submit_action(&action, &[]).expect_json(exit_code);
+    };
+    browser.wait_for_text("budgets", "End it");
+    spend("during", 4);
+    browser.click_element("//button[. = 'End it']");
+    browser.wait_for_text("budgets", "€0.00 per week");
+    spend("after", 0);
+}
+
+#[test]
+#[ignore = "needs Chromium and chromedriver"]
+fn console_names_the_searched_scope_and_offers_a_member_no_forbidden_change() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    laptop.run_with_input(&["policy", "set", "-"], r#"{"writers": {"rule/": {"roles": ["owner"]}}}"#).expect_json(0);
+    laptop.call(&["scope", "create", "trip"]);
+    laptop.call(&["put", "rule/seat", "aisle"]);
+    laptop.call(&["put", "grant/pay", "yes"]);
+    let phone = fixture.join_household(&fixture.household, "phone", "member");
+    sync_devices(&[&laptop, &phone]);
+    let _daemon = phone.start_daemon(&[]);
+    let browser = Browser::open_console(&phone);
+    browser.click_element("//a[. = 'Memory']");
+    for (prefix, expected) in [("rule/", json!([])), ("grant/", json!(["Delete", "Erase all of these"]))] {
+        browser.type_text("//input[@name = 'memoryPrefix']", prefix);
+        let buttons = "[...document.querySelectorAll('#items button')].map((button) => button.textContent)";
+        wait_until(prefix, || browser.count_elements("article") == 1 && browser.evaluate(buttons) == expected);
+    }
+    browser.type_text("//input[@name = 'memoryQuery']", "rome");
+    browser.wait_for_text("items", "Nothing matches in the items for everyone");
+}

@@ -244,6 +244,7 @@ fn start_node(config: Config, secrets: NodeSecrets, worker_count: usize) -> Resu
     node.supervisor.spawn_task(release_lost_shards(node.clone()));
     node.supervisor.spawn_task(outbox::sweep_shards(node.clone()));
     node.supervisor.spawn_task(crate::archive::supervise_archive(node.clone()));
+    node.supervisor.spawn_task(crate::archive::report_reachability(node.clone()));
     node.supervisor.spawn_task(crate::events::follow_progress(node.clone()));
     node.supervisor.spawn_task(crate::erasure::clear_shards(node.clone(), expired_indexes));
     node.supervisor.spawn_task(crate::erasure::reclaim_space(node.clone()));

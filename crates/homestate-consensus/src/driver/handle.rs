@@ -151,6 +151,12 @@ impl Consensus {
         self.submit_request(Request::ReportPort { node, is_closed }).await.map(drop)
     }
 
+    /// Reports whether this node reaches the archive, or `None` if it does not know. If not, it hands its leaderships to
+    /// a node that does. Returns whether this node or a reachable peer has reported that it does not.
+    pub async fn report_archive(&self, is_reachable: Option<bool>) -> Result<bool> {
+        call!(self, Request::ReportArchive { is_reachable }, Reply::ArchiveUnreachable)
+    }
+
     pub fn get_cluster_map(&self) -> Arc<ClusterMap> {
         self.shared.current_map.load_full()
     }

@@ -118,6 +118,8 @@ pub(super) struct Context {
     pub usable_disk_bytes: u64,
     /// The logs exceed what the node retains for a reachable follower.
     pub is_log_oversized: bool,
+    /// See [`Header::reaches_archive`].
+    pub reaches_archive: Option<bool>,
     pub is_resigning: bool,
     /// The operator has recreated a group on this node in this boot, and so given up the nodes that are absent.
     pub has_recreated_group: bool,
@@ -298,6 +300,7 @@ impl Context {
             has_partial_clock_step: self.clock.has_partial_step(),
             is_downtime_recent: self.clock.is_downtime_recent(now_ms),
             is_disk_full: self.health.is_disk_full,
+            reaches_archive: self.reaches_archive,
             ..Header::default()
         };
         for ((to, lane), mut messages) in std::mem::take(&mut self.outbox) {

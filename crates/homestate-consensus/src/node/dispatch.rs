@@ -211,6 +211,17 @@ impl Node {
                 _ = if is_closed { nodes.insert(node) } else { nodes.remove(&node) };
                 self.context.reply(request_id, Ok(Reply::Done));
             }
+            Request::ReportArchive { is_reachable } => {
+                self.context.reaches_archive = is_reachable;
+                let peers = &self.context.peers;
+                let is_failing =
+                    |node| peers.is_reachable(node) && peers.get_header(node).reaches_archive == Some(false);
+                let is_failing = is_reachable == Some(false) || peers.list_monitored().into_iter().any(is_failing);
+                if is_failing {
+                    self.replicas.activate_all();
+                }
+                self.context.reply(request_id, Ok(Reply::ArchiveUnreachable(is_failing)));
+            }
             Request::Resign => {
                 self.context.is_resigning = true;
                 self.replicas.activate_all();

@@ -61,6 +61,9 @@ pub enum Request {
         node: NodeId,
         is_closed: bool,
     },
+    ReportArchive {
+        is_reachable: Option<bool>,
+    },
     /// Hands over every leadership and accepts no new one. The reply comes when none is left, or after a timeout.
     Resign,
 }
@@ -73,6 +76,7 @@ pub enum Reply {
     Map(Arc<ClusterMap>),
     NodeReport(NodeReport),
     RepairFailed(bool),
+    ArchiveUnreachable(bool),
     ClusterStatus(Box<ClusterStatus>),
     Shards(Vec<ShardId>),
 }

@@ -68,6 +68,8 @@ pub struct Header {
     pub is_downtime_recent: bool,
     /// The sender drops the entries and snapshots of data shards.
     pub is_disk_full: bool,
+    /// See [`crate::Consensus::report_archive`].
+    pub reaches_archive: Option<bool>,
     /// The sender cannot connect to the address on which the recipient serves clients.
     pub is_recipient_port_closed: bool,
     /// The packet's entries are all [deferrable](crate::Priority::Deferrable). Only the driver sets and reads it.

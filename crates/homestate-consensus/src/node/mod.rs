@@ -135,6 +135,7 @@ impl Node {
             disk_allowance_bytes: None,
             usable_disk_bytes: state_machine.get_usable_disk_bytes(),
             is_log_oversized: false,
+            reaches_archive: None,
             is_resigning: false,
             has_recreated_group: false,
             has_refused_repair: false,

@@ -110,5 +110,14 @@ fn compare_health(leader: &Replica, node: NodeId, context: &Context) -> Comparis
         || has_better_network && is_healthy
         || context.usable_disk_bytes == 0 && is_full && has_space
         || !context.accepts_leadership();
-    Comparison { is_healthy, is_urgent }
+    match (context.reaches_archive, header.reaches_archive) {
+        (Some(false), Some(true)) => {
+            Comparison { is_healthy, is_urgent: is_urgent || header.sync_latency_ms < STALL_TIMEOUT_MS }
+        }
+        (None | Some(true), Some(false)) => Comparison {
+            is_healthy: false,
+            is_urgent: !context.accepts_leadership() || own_latency_ms >= STALL_TIMEOUT_MS,
+        },
+        _ => Comparison { is_healthy, is_urgent },
+    }
 }

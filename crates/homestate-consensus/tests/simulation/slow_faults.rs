@@ -138,3 +138,17 @@ fn shard_whose_disks_are_all_full_commits_what_the_reserve_admits() {
     world.run_for(2_000);
     world.commit_entry(0, 8);
 }
+
+#[test]
+fn only_a_node_that_alone_cannot_reach_the_archive_hands_over_its_shards() {
+    let mut world = World::start(1, 3, 3, Options::default());
+    let mut count_led_shards = |results: [Option<bool>; 3]| {
+        for (node, is_reachable) in (1..).zip(results) {
+            world.call(node, Request::ReportArchive { is_reachable }).unwrap();
+        }
+        world.run_for(15_000);
+        (0..3).filter(|shard| world.get_leader(*shard).node == 1).count()
+    };
+    let results = [[Some(false), None, None], [Some(false); 3], [Some(false), Some(true), Some(true)], [None; 3]];
+    assert_eq!(results.map(&mut count_led_shards), [1, 1, 0, 1]);
+}

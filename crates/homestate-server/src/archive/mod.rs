@@ -14,6 +14,7 @@ mod led_shard;
 mod lineage;
 mod location;
 mod predecessor;
+mod reachability;
 mod setting;
 mod setting_versions;
 mod stop_marks;
@@ -61,6 +62,7 @@ pub(crate) use self::{
     },
     location::{is_same_location, open_repository, open_responsive_repository, watch_location},
     predecessor::succeed_cluster,
+    reachability::report_reachability,
     setting::{
         get_cluster_archive, get_cluster_id, get_running_archive, has_sealed_directory, may_lack_enrollments,
         read_archive_setting, record_lost_enrollments, recover_cluster_id, set_sealed_directory, try_confirm_map,

@@ -1,0 +1,63 @@
+//! Tells consensus whether this node reaches the archive, so that a node that alone cannot hands over its shards.
+//!
+//! The location is probed only while this node or a peer has trouble with it.
+
+use std::{sync::Arc, time::Duration};
+
+use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::open_repository;
+use crate::{Node, NodeResult};
+
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// A flush that takes this long starts the probes.
+const SLOW_FLUSH_DURATION: Duration = Duration::from_secs(3);
+/// A result counts once it has lasted this long, so that an outage of all nodes moves no shard as it begins or ends.
+const MIN_RESULT_DURATION: Duration = Duration::from_secs(5);
+
+async fn probe_location(location: String) -> NodeResult<()> {
+    let repository = open_repository(&location).await?;
+    repository.check_mounted().await?;
+    Ok(repository.read_register().await.map(drop)?)
+}
+
+pub(crate) async fn report_reachability(node: Arc<Node>) {
+    let get_location =
+        || node.get_archive_setting().filter(|setting| setting.phase.is_archiving()).map(|setting| setting.location);
+    let is_flush_slow =
+        || node.archive.flush_started_at.lock().is_some_and(|time| time.elapsed() >= SLOW_FLUSH_DURATION);
+    loop {
+        sleep(PROBE_INTERVAL).await;
+        let Some(location) = get_location() else { continue };
+        let Ok(mut has_failing_node) = node.consensus.report_archive(None).await else { return };
+        // One probe runs at a time, so a location that hangs blocks a bounded number of threads.
+        let start_probe = || (AbortOnDropHandle::new(tokio::spawn(probe_location(location.clone()))), Instant::now());
+        let (mut probe, mut last_result, mut reported) = (None, None, None);
+        while get_location().as_ref() == Some(&location) && (has_failing_node || is_flush_slow()) {
+            let (task, started_at) = probe.get_or_insert_with(start_probe);
+            sleep(PROBE_INTERVAL).await;
+            let started_at = *started_at;
+            let is_success = if task.is_finished() {
+                let is_success = matches!(task.await, Ok(Ok(())));
+                probe = None;
+                is_success
+            } else if started_at.elapsed() >= MIN_RESULT_DURATION {
+                false
+            } else {
+                continue;
+            };
+            last_result.take_if(|(was_success, _)| *was_success != is_success);
+            let (_, since) = *last_result.get_or_insert((is_success, started_at));
+            let result = (since.elapsed() >= MIN_RESULT_DURATION).then_some(is_success);
+            if std::mem::replace(&mut reported, result) != result && result == Some(false) {
+                tracing::warn!(location, "cannot reach the archive; a node that can takes over this node's shards");
+            }
+            let Ok(is_failing) = node.consensus.report_archive(result).await else { return };
+            has_failing_node = is_failing;
+        }
+        if reported.is_some() && node.consensus.report_archive(None).await.is_err() {
+            return;
+        }
+    }
+}

@@ -16,6 +16,7 @@ use homestate_core::{
     knowledge::VersionVector,
     system::is_system_key,
     token::{BasisOptions, Coverage, ReadToken, Selector},
+    view::ItemView,
 };
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
@@ -223,6 +224,9 @@ impl Caller {
     }
 
     fn record_range(&self, range: VersionRange) {
+        if let Identity::Commands(commands) = &self.identity {
+            return commands.lock().record_write(range);
+        }
         let ranges = &mut self.writes.lock().ranges;
         if !ranges.back_mut().is_some_and(|last| last.try_extend(range)) {
             ranges.push_back(range);
@@ -261,7 +265,10 @@ impl StoreTransaction<'_> {
     pub(crate) fn record_action_writes(&mut self, action: &Action) -> Result<()> {
         self.record_action_bases(action)?;
         for write in action.iter_writes() {
-            record_action_origin(self, &write.key, &action.request_id)?;
+            record_action_origin(self, &write.key, Origin::Action { request_id: action.request_id.clone() })?;
+        }
+        for write in action.writes_on_success.iter().filter(|_| self.store.is_leaf) {
+            record_action_origin(self, &write.key, Origin::for_success_value(write.value.as_deref()))?;
         }
         let caller = self.get_caller();
         let (request_id, mut writes) = (Arc::<str>::from(action.request_id.as_str()), caller.writes.lock());
@@ -284,13 +291,8 @@ impl StoreTransaction<'_> {
 
     /// Records a write of this transaction's caller to a user's key.
     pub(super) fn record_item_write(&mut self, write: &PreparedWrite, version: Version) -> Result<()> {
-        if is_system_key(&write.key) {
-            return Ok(());
-        }
-        // A command overwrites a key that none has read, and a later read sees this write.
-        if let Identity::Commands(reads) = &self.get_caller().identity
-            && reads.lock().find_reads(&write.key).is_empty()
-        {
+        // The commands record ranges of versions, which cost an import nothing for each key.
+        if is_system_key(&write.key) || matches!(self.get_caller().identity, Identity::Commands(_)) {
             return Ok(());
         }
         self.record_basis(&write.key, &write.basis);
@@ -329,6 +331,7 @@ impl StoreTransaction<'_> {
         let caller = self.caller.as_ref().unwrap_or(&self.store.caller).clone();
         if self.caller_writes.iter().any(|(writer, range)| writer.is_same_client(&caller) && range.contains(version))
             || caller.writes.lock().ranges.iter().rev().any(|range| range.contains(version))
+            || matches!(&caller.identity, Identity::Commands(commands) if commands.lock().has_written(version))
         {
             return Ok(true);
         }
@@ -342,6 +345,13 @@ impl StoreTransaction<'_> {
                 Origin::Put(own) | Origin::Delete(own) if own == version => return Ok(true),
                 Origin::Put(_) | Origin::Delete(_) => {}
                 Origin::Action { request_id } => request_ids.push(request_id.into()),
+                Origin::SuccessValue { .. } => {
+                    let (item, device) = (self.get_item(key)?, self.store.get_principal().device);
+                    let live = item.versions.iter().find(|live| (live.version, live.device) == (version, device));
+                    if live.is_some_and(|live| origin == Origin::for_success_value(live.value.as_deref())) {
+                        return Ok(true);
+                    }
+                }
             }
         }
         for request_id in request_ids {

@@ -1,5 +1,7 @@
 //! Requests that look like a read of a key, or like a first submission, and are neither.
 
+use std::{io::Read, process::Stdio};
+
 use serde_json::{Value, json};
 
 use crate::{http::HttpClient, mcp::Agent, service_api::build_client, support::*};
@@ -183,4 +185,21 @@ fn an_import_command_keeps_the_unshown_versions_among_many_pages() {
     ["draft", "edited"].iter().for_each(|value| import(&laptop, value));
     assert_eq!(laptop.call(&["status"])["conflict_count"], 1);
     assert_eq!(laptop.get_values("note/999"), ["edited", "new"]);
+}
+
+#[test]
+fn a_put_between_the_snapshot_and_the_end_of_a_read_is_the_commands_own() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    // The output exceeds a pipe's buffer, so the command ends only once it is read.
+    laptop.run_with_input(&["put", "photo", "--file", "-"], "x".repeat(500_000)).expect_json(0);
+    let _daemon = laptop.start_daemon(&["--offline"]);
+    let mut list = Process(laptop.build_command(PROGRAM).arg("list").stdout(Stdio::piped()).spawn().unwrap());
+    let mut output = list.0.stdout.take().unwrap();
+    output.read_exact(&mut [0]).unwrap();
+    laptop.call(&["put", "seat", "draft"]);
+    output.read_to_end(&mut Vec::new()).unwrap();
+    assert!(list.0.wait().unwrap().success());
+    laptop.call(&["put", "seat", "edited"]);
+    assert_eq!(laptop.get_values("seat"), ["edited"]);
 }

@@ -30,7 +30,20 @@ const HANDLE_NAME_HASH: u64 = 0;
 pub(super) enum Origin {
     Put(Version),
     Delete(Version),
-    Action { request_id: String },
+    Action {
+        request_id: String,
+    },
+    /// A leaf does not receive the receipt of the `writes_on_success` that the cloud applies. So its caller owns a version of
+    /// this device that has the value which it has submitted.
+    SuccessValue {
+        value_hash: Option<u64>,
+    },
+}
+
+impl Origin {
+    pub fn for_success_value(value: Option<&[u8]>) -> Self {
+        Self::SuccessValue { value_hash: value.map(xxh3_64) }
+    }
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -57,9 +70,8 @@ pub(super) fn record_origin(transaction: &mut StoreTransaction<'_>, key: &str, o
         .map_or(Ok(()), |name_hash| store_origin(transaction, name_hash, key, origin))
 }
 
-/// As [`record_origin`], for a write of the action `request_id`. It also stores that of a handle.
-pub(super) fn record_action_origin(transaction: &mut StoreTransaction<'_>, key: &str, request_id: &str) -> Result<()> {
-    let origin = Origin::Action { request_id: request_id.to_owned() };
+/// As [`record_origin`], for a write of an action. It also stores that of a handle.
+pub(super) fn record_action_origin(transaction: &mut StoreTransaction<'_>, key: &str, origin: Origin) -> Result<()> {
     get_submitter_hash(transaction).map_or(Ok(()), |name_hash| store_origin(transaction, name_hash, key, origin))
 }
 

@@ -1,26 +1,34 @@
 //! What the `homestate` commands of one store have last shown of each key and prefix. Each command is a process, so the
 //! reads are in a file. It is not the store's database, so a read neither waits for a write nor needs an intact store.
 //!
-//! A row has the hash of its key or prefix, because the file outlasts an erasure.
+//! A row has the hash of its key or prefix, because the file outlasts an erasure. The file also has the versions that the
+//! commands have written, as one range for each transaction.
 
 use std::path::{Path, PathBuf};
 
 use homestate_core::{
-    Cursor,
+    ActorId, Cursor, Version,
     token::{Coverage, ReadToken, Selector, is_under_prefix},
 };
 use rusqlite::{Connection, ErrorCode, params};
 use rustc_hash::{FxHashMap, FxHashSet};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::read_table::{build_key_token, build_token};
-use crate::store::integrity::vfs::open_derived;
+use super::{
+    VersionRange,
+    read_table::{build_key_token, build_token},
+};
+use crate::store::{files::create_private_file, integrity::vfs::open_derived};
 
 const FILE_NAME: &str = "command-reads.sqlite";
 /// A request with more keys loads the whole file.
 const MAX_KEY_QUERIES: usize = 8;
 const SCHEMA: &str = "CREATE TABLE IF NOT EXISTS reads (
-    kind INTEGER, name_bytes INTEGER, hash INTEGER, token TEXT NOT NULL, PRIMARY KEY (kind, name_bytes, hash)) WITHOUT ROWID";
+    kind INTEGER, name_bytes INTEGER, hash INTEGER, token TEXT NOT NULL, PRIMARY KEY (kind, name_bytes, hash)) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS writes (actor INTEGER, first_sequence INTEGER, last_sequence INTEGER);
+    CREATE INDEX IF NOT EXISTS writes_by_actor ON writes (actor)";
+/// The write of an older range conflicts with the next one, if the last read of its key is older still.
+const MAX_WRITE_RANGES: i64 = 65_536;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum RowKind {
@@ -32,6 +40,10 @@ enum RowKind {
 
 /// A read syncs nothing. The pages have checksums, so one that a power loss has torn fails its read.
 fn open_file(path: &Path) -> rusqlite::Result<Connection> {
+    if !path.exists() {
+        // SQLite reports the cause of a failure.
+        let _ = create_private_file(path);
+    }
     let connection = open_derived(path)?;
     connection.pragma_update(None, "synchronous", "OFF").map(|()| connection)
 }
@@ -51,12 +63,14 @@ pub(super) struct CommandReads {
     prefix_lengths: FxHashSet<u16>,
     /// The keys that were asked for. With more than [`MAX_KEY_QUERIES`], `rows` has all keys.
     queried_keys: Vec<RowId>,
+    /// The ranges of the actors that were asked for.
+    writes: FxHashMap<ActorId, Vec<VersionRange>>,
 }
 
 impl CommandReads {
     pub fn new(directory: &Path) -> Self {
-        let (rows, prefix_lengths, queried_keys) = Default::default();
-        Self { path: directory.join(FILE_NAME), rows, prefix_lengths, queried_keys }
+        let (rows, prefix_lengths, queried_keys, writes) = Default::default();
+        Self { path: directory.join(FILE_NAME), rows, prefix_lengths, queried_keys, writes }
     }
 
     /// A prefix token without items is the start of a listing. A read must work on a full disk too, so a failure is only logged.
@@ -85,6 +99,20 @@ impl CommandReads {
             tracing::debug!("cannot read {}: {error}", self.path.display());
             vec![build_key_token(key, &[], Cursor::default())]
         })
+    }
+
+    /// Call it after the commit. A range that is not stored can cause a conflict, but no overwrite.
+    pub fn record_write(&mut self, range: VersionRange) {
+        self.writes.remove(&range.first.actor);
+        if let Err(error) = insert_range(&self.path, range) {
+            tracing::debug!("cannot write {}: {error}", self.path.display());
+        }
+    }
+
+    /// Reports whether a command has written `version`.
+    pub fn has_written(&mut self, version: Version) -> bool {
+        let load_ranges = || select_ranges(&self.path, version.actor).unwrap_or_default();
+        self.writes.entry(version.actor).or_insert_with(load_ranges).iter().any(|range| range.contains(version))
     }
 
     fn query_reads(&mut self, key: &str) -> rusqlite::Result<Vec<ReadToken>> {
@@ -157,4 +185,26 @@ fn insert_rows(path: &Path, tokens: &[ReadToken]) -> rusqlite::Result<()> {
         transaction.prepare_cached(UPSERT)?.execute(row)?;
     }
     transaction.commit()
+}
+
+fn insert_range(path: &Path, VersionRange { first, last_sequence }: VersionRange) -> rusqlite::Result<()> {
+    let mut connection = open_file(path)?;
+    let transaction = connection.transaction_with_behavior(rusqlite::TransactionBehavior::Immediate)?;
+    transaction.execute_batch(SCHEMA)?;
+    transaction.execute(
+        "INSERT INTO writes VALUES (?, ?, ?)",
+        [first.actor.0, first.sequence, last_sequence].map(u64::cast_signed),
+    )?;
+    transaction.execute("DELETE FROM writes WHERE rowid <= ?", [transaction.last_insert_rowid() - MAX_WRITE_RANGES])?;
+    transaction.commit()
+}
+
+fn select_ranges(path: &Path, actor: ActorId) -> rusqlite::Result<Vec<VersionRange>> {
+    let connection = open_file(path)?;
+    let mut select = connection.prepare("SELECT first_sequence, last_sequence FROM writes WHERE actor = ?")?;
+    let convert_row = |row: &rusqlite::Row<'_>| {
+        let [sequence, last_sequence] = [row.get(0)?, row.get(1)?].map(i64::cast_unsigned);
+        Ok(VersionRange { first: Version { actor, sequence }, last_sequence })
+    };
+    select.query_map([actor.0.cast_signed()], convert_row)?.collect()
 }

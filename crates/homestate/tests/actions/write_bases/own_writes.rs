@@ -114,3 +114,20 @@ fn put_supersedes_the_write_of_its_callers_action_after_any_number_of_refused_on
     world.get_store(LAPTOP).import_as(build_planner(), &br#"{"key": "timer/oven", "value": "paid"}"#[..]).unwrap();
     assert_eq!(get_sorted_values(&mut world), ["paid"]);
 }
+
+#[test]
+fn put_on_a_leaf_supersedes_only_its_callers_success_write_that_the_cloud_has_applied() {
+    for (submitter, expected) in [(&b"planner"[..], &["checked in"][..]), (b"editor", &["booked", "checked in"])] {
+        let mut world = World::create();
+        let leaf = world.enroll_store(Some(homestate::LeafSubscription::for_prefixes(["timer/"])));
+        world.sync(leaf);
+        let submitter = Some(Caller::with_name(submitter, 16).into());
+        world.get_store(leaf).submit_action_as(submitter, build_success_action("booked")).unwrap();
+        [leaf, PHONE].into_iter().for_each(|index| world.sync(index));
+        world.get_store(PHONE).report_outcome("booked", Outcome::Succeeded.into()).unwrap();
+        [PHONE, leaf].into_iter().for_each(|index| world.sync(index));
+        let line = br#"{"key": "timer/oven", "value": "checked in"}"#;
+        world.get_store(leaf).import_as(build_planner(), &line[..]).unwrap();
+        assert_eq!(get_sorted_values(&mut world), expected);
+    }
+}

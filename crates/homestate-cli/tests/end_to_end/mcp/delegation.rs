@@ -137,8 +137,9 @@ fn an_owners_delete_between_two_forbidden_writes_stays_in_the_conflict() {
 fn merged_transactions_keep_each_writes_rights_and_the_value_that_the_model_replaced() {
     for (is_relayed, model_value) in [(true, Some("model")), (true, None), (false, None)] {
         let fixture = Fixture::start();
-        let [_, laptop] = set_up_outdated_policy(&fixture);
+        // It enrolls first, so that only its own log decides whether the laptop takes it for new.
         let watch = fixture.join_household(&fixture.household, "watch", "owner");
+        let [_, laptop] = set_up_outdated_policy(&fixture);
         // A peer merges transactions only for a new device, which it refuses after such a delete.
         if model_value.is_none() {
             watch.call(&["sync"]);

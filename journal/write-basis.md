@@ -28,6 +28,15 @@ has one rule for each identity, in `store/caller/basis.rs`.
 The file has one row for each key or prefix that a command has shown, and evicts none. A command writes its row after its output. The commands' own
 writes were first entries of the store's authorship table, which [slowed an import fivefold](bugs/list-makes-import-slow-and-large.md).
 
+Cost against 0.4.0, from 3 alternating runs of debug builds on a loaded machine. The build includes the stage's other changes.
+
+| Command | 0.4.0 | Now |
+|---|---|---|
+| `import` of 100,000 new keys after a `list` | 0.9 s | 1.1 to 1.5 s |
+| The same over existing versions | 0.9 to 1.0 s | 1.3 to 1.4 s (5 to 10 s before the commands' own versions skipped the look-up and tokens were cached) |
+| `get`, median | 7.7 to 8.0 ms | 9.6 to 12.8 ms |
+| `put`, median | 9 to 23 ms; an earlier set, 31 to 38 | 20 to 36 ms; the earlier set, 33 to 36 |
+
 ## The SDKs
 
 A `DaemonClient` could have been a named caller. But a named caller's read counts for its later writes, so one task's `watch` would let

@@ -29,7 +29,8 @@ impl StoreTransaction<'_> {
         let overwrite = item.get_blind_basis(device, self.state.head.position);
         let mut basis = match &identity {
             Identity::Commands(reads) => {
-                let tokens = if item.versions.is_empty() { Vec::new() } else { reads.lock().find_reads(&item.key) };
+                let is_own = overwrite.supersedes.iter().all(|version| reads.lock().has_written(*version));
+                let tokens = if is_own { Vec::new() } else { reads.lock().find_reads(&item.key) };
                 let known = self.find_read_basis(item, tokens)?;
                 let mut basis = overwrite;
                 basis

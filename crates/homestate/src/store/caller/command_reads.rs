@@ -59,7 +59,7 @@ fn build_row_id(kind: RowKind, name: &str) -> RowId {
 pub(super) struct CommandReads {
     path: PathBuf,
     /// The tokens of all prefixes, and of the keys that were asked for.
-    rows: FxHashMap<RowId, String>,
+    rows: FxHashMap<RowId, ReadToken>,
     prefix_lengths: FxHashSet<u16>,
     /// The keys that were asked for. With more than [`MAX_KEY_QUERIES`], `rows` has all keys.
     queried_keys: Vec<RowId>,
@@ -140,7 +140,8 @@ impl CommandReads {
         for row in select.query_map([], |row| row.try_into())? {
             let (kind, name_bytes, hash, token): (u8, u16, i64, String) = row?;
             self.prefix_lengths.extend((kind != RowKind::Key as u8).then_some(name_bytes));
-            self.rows.insert((kind, name_bytes, hash), token);
+            let build_empty_read = |_| build_token(Selector::Prefix(String::new()), Cursor::default());
+            self.rows.insert((kind, name_bytes, hash), token.parse().unwrap_or_else(build_empty_read));
         }
         Ok(())
     }
@@ -153,8 +154,7 @@ impl CommandReads {
     }
 
     fn find_row(&self, kind: RowKind, name: &str) -> Option<ReadToken> {
-        let build_empty_read = |_| build_token(Selector::Prefix(String::new()), Cursor::default());
-        Some(rename_token(&self.rows.get(&build_row_id(kind, name))?.parse().unwrap_or_else(build_empty_read), name))
+        Some(rename_token(self.rows.get(&build_row_id(kind, name))?, name))
     }
 }
 

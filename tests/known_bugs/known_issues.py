@@ -1,5 +1,7 @@
-"""Rewrites the last section of README.md, "Known issues", from the headers of the scripts."""
+"""Rewrites the last section of README.md, "Known issues", from the headers of the scripts and of the Rust tests."""
 
+import re
+from collections.abc import Iterator
 from pathlib import Path
 
 from header import SCRIPTS, read_header
@@ -16,12 +18,24 @@ any other broken promise.
 | Rank and test | Issue |
 |---|---|
 """
+RUST_TEST_PATTERN = re.compile(r"/// Known issue, rank ([123]): (.+\n(?:/// .+\n)*)#\[test]\n#\[should_panic\(expected")
+
+
+def iterate_issues() -> Iterator[tuple[int, Path, str]]:
+    """Yields each issue's rank, test and description."""
+    for script in SCRIPTS:
+        if rank := (header := read_header(script)).rank:
+            yield rank, script, header.description
+    for path in REPOSITORY.glob("crates/*/tests/**/*.rs"):
+        for rank, description in RUST_TEST_PATTERN.findall(path.read_text()):
+            yield int(rank), path, description.replace("\n/// ", " ").strip()
 
 
 def render_readme() -> str:
-    headers = {script.relative_to(REPOSITORY): read_header(script) for script in SCRIPTS}
-    issues = sorted((header.rank, path, header.description) for path, header in headers.items() if header.rank)
-    rows = "".join(f"| [{rank}]({path}) | {description} |\n" for rank, path, description in issues)
+    rows = "".join(
+        f"| [{rank}]({path.relative_to(REPOSITORY)}) | {description} |\n"
+        for rank, path, description in sorted(iterate_issues())
+    )
     return README.read_text().partition(HEADING)[0] + HEADING + INTRODUCTION + rows
 
 

@@ -108,6 +108,8 @@ fn hold_awaits_a_device_that_only_a_leaf_knows_of() {
     }
 }
 
+/// Known issue, rank 1: A restore without a complete archive loses an enrollment that no other store knows of. That
+/// device's idempotency keys are free until it syncs.
 #[test]
 #[should_panic(expected = "CloudRestored")]
 fn known_issue_hold_does_not_await_a_device_that_no_other_store_knows_of() {
@@ -129,6 +131,8 @@ fn removal_that_only_a_leaf_knows_of_stays_in_effect() {
     assert_eq!((restore::get_awaited_devices(&mut world.log).unwrap(), world.effects.len()), (None, 0));
 }
 
+/// Known issue, rank 1: A restore without a complete archive loses the write of a lost device. A leaf that has the only
+/// copy drops it.
 #[test]
 #[should_panic(expected = "rule/seat on device")]
 fn known_issue_leaf_does_not_return_the_write_of_a_lost_device() {
@@ -142,6 +146,8 @@ fn known_issue_leaf_does_not_return_the_write_of_a_lost_device() {
     assert_everywhere(&world, "rule/seat", &["aisle"]);
 }
 
+/// Known issue, rank 1: A restore without a complete archive loses a leaf's purged delete that no full replica saw. The
+/// deleted value returns.
 #[test]
 #[should_panic(expected = "rule/seat on device")]
 fn known_issue_leaf_does_not_return_its_delete_whose_tombstone_was_purged() {

@@ -1,3 +1,4 @@
+# Needs 3 cores for 180 s.
 """The clusters and locations of each earlier release get a register, or need a new lineage.
 
 Needs OLD_HOMESTATE (0.1.0), FD4C218_HOMESTATE (0.2.0), HOMESTATE_0_3_0 and HOMESTATE_0_4_0.

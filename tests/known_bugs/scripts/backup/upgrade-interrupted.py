@@ -1,3 +1,4 @@
+# Needs 3 cores for 180 s.
 """Runs upgrade-whole-household.py from each release, and kills the migrations midway."""
 
 import os

@@ -1,3 +1,4 @@
+# Needs 3 cores for 180 s.
 """A household with every kind of unfinished work is killed and upgraded, from each release and through all of them.
 
 With UPGRADE_KILLS set, the new nodes and devices are first killed at each disk sync in turn.

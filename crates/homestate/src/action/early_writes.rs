@@ -88,6 +88,11 @@ pub(super) fn apply_success_writes(
                 submission = None;
             }
         }
+        // An erasure that follows the commit has removed its keys only from the stored writes.
+        let erasures = homestate_core::erasure::Erasures::load_after(transaction, cursor.position)?;
+        if extension.writes_on_success.iter().any(|write| erasures.covers(&write.key, cursor.position)) {
+            submission = None;
+        }
     }
     Ok(transaction
         .write_without_caller(|transaction| contract::apply_success_writes(transaction, id, record, submission))?)

@@ -169,3 +169,26 @@ fn reported_erasure_removes_its_keys_from_the_records_of_earlier_actions() {
         [false, false, false, true]
     );
 }
+
+#[test]
+fn late_effect_applies_no_success_write_that_was_erased_after_its_commit() {
+    let mut world = World::create();
+    world.get_store(LAPTOP).replace_effect_handler(None);
+    let build_write = |key: &str| homestate::action::ActionWrite { key: key.into(), value: Some("visit".into()) };
+    let action = Action {
+        executor: Executor::Device,
+        not_before: Some(homestate::action::Timestamp(world.now_ms + DAY_MS)),
+        writes_on_success: vec![build_write("health/visit"), build_write("calendar")],
+        ..Action::new("visit", "book")
+    };
+    assert_held(&world.submit_and_sync(LAPTOP, action), Reason::Scheduled);
+    world.advance_time(DAY_MS);
+    world.sync(LAPTOP);
+    assert_committed(&world.get_status(LAPTOP, "visit"));
+    run_erasure(&mut world, erasure::Request::Erase { id: 1, prefix: "health/".into() });
+    world.sync(LAPTOP);
+    world.register_handler(LAPTOP);
+    (0..2).for_each(|_| world.sync(LAPTOP));
+    assert_eq!((world.effects.len(), list_keys(&mut world.log)), (1, Vec::new()));
+    assert!(!world.log.get_item("calendar").unwrap().is_absent());
+}

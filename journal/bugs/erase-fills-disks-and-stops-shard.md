@@ -8,7 +8,7 @@
 merges ignored the free space too, and a household's first erasure starts one of the whole index.
 
 **Fix.** While space is short the authority logs one allowance a second, and each replica compacts and checkpoints after a step
-(`Job::Reclaim`). Below half of the reserve it continues at 1 MiB a second while the household does not grow. A merge of
+(`Job::Reclaim`). Below half of the reserve it continues at 1 MiB a second down to the space that a catch-up leaves. A merge of
 recent index runs takes at most an eighth of the free space. An erase whose remaining index would not fit compacts the rest,
 and stays due.
 
@@ -17,11 +17,13 @@ that 0.4.0 has filled to 0 need space from the operator before the shard has a l
 
 **Test.** `erasure_adds_one_disk_allowance_a_second_and_waits_without_one`,
 `retirement_of_an_index_that_exceeds_the_free_space_completes`,
-`erasure_below_half_of_the_reserve_continues_while_it_frees_what_it_adds`.
+`erasure_continues_below_half_of_the_reserve_while_the_disk_has_usable_space`.
 
 **Failed attempts.** With smaller merges, indexing no longer failed on a full disk, and so filled it sooner: a large index is now
 compressed. A queued indexing that a reclaim had made needless swallowed the final erase, until the next sweep
 (`erasure_is_compacted_although_a_reclaim_has_done_the_queued_indexing`).
+A rule that the household must not grow below half of the reserve stopped an erasure for good, because its first step
+indexes the household. A model tester of the fixes found that. Without the rule only the leader's disk bounds the steps there.
 
 **Cost.** The household waits longer: about 60 s for the 250 MB of keys (one run, test profile, a loaded machine).
 A retirement of a whole range would need no space, but a new operation in every reader of the

@@ -53,8 +53,6 @@ struct State {
     shard_allowances: BTreeMap<ShardId, u64>,
     /// What each household has added during this shortage.
     added_bytes: FxHashMap<HouseholdId, u64>,
-    /// The size of each erasing household at its first step during this shortage.
-    initial_erasure_bytes: FxHashMap<HouseholdId, u64>,
     /// The households with an erasure step whose space has yet to be freed.
     erasing_households: BTreeSet<HouseholdId>,
 }
@@ -83,27 +81,13 @@ impl DiskReserve {
         }
     }
 
-    /// Returns the size of the next step of an erasure, or `None` if disk space does not limit it. `read_stored_bytes` returns
-    /// the size of `household`, or `None` if it is not known to be erasing.
+    /// Returns the size of the next step of an erasure, or `None` if disk space does not limit it.
     ///
-    /// Below half of the reserve an erasure continues only while its steps free as much as they add.
-    pub(crate) fn get_erasure_allowance(
-        &self,
-        household: HouseholdId,
-        read_stored_bytes: impl FnOnce() -> Option<u64>,
-    ) -> Option<u64> {
-        let stored_bytes = self.is_short.load(Relaxed).then(read_stored_bytes)?;
-        let mut state = self.state.lock();
-        let shard_bytes = state.get_shard_allowance(household.shard)?;
-        let grown_bytes = match stored_bytes {
-            Some(bytes) => bytes.saturating_sub(*state.initial_erasure_bytes.entry(household).or_insert(bytes)),
-            None => {
-                state.initial_erasure_bytes.remove(&household);
-                0
-            }
-        };
+    /// Its household serves nothing until it ends, so it continues below half of the reserve, as far as a catch-up would.
+    pub(crate) fn get_erasure_allowance(&self, household: HouseholdId) -> Option<u64> {
+        let state = self.is_short.load(Relaxed).then(|| self.state.lock())?;
         let usable_bytes = state.usable_bytes.unwrap_or(u64::MAX) / ALLOWANCE_DIVISOR;
-        Some(shard_bytes.max(SYSTEM_ALLOWANCE_BYTES.saturating_sub(grown_bytes).min(usable_bytes)))
+        Some(state.get_shard_allowance(household.shard)?.max(SYSTEM_ALLOWANCE_BYTES.min(usable_bytes)))
     }
 
     pub(crate) fn is_paced_erasure_step(&self, append: &Append) -> bool {
@@ -141,7 +125,7 @@ impl DiskReserve {
         update(&mut state);
         let is_short = state.own_allowance_bytes.is_some() || !state.shard_allowances.is_empty();
         if self.is_short.swap(is_short, Relaxed) && !is_short {
-            (state.added_bytes, state.initial_erasure_bytes) = Default::default();
+            state.added_bytes = FxHashMap::default();
         }
     }
 }
@@ -237,13 +221,15 @@ mod tests {
     }
 
     #[test]
-    fn erasure_below_half_of_the_reserve_continues_while_it_frees_what_it_adds() {
+    fn erasure_continues_below_half_of_the_reserve_while_the_disk_has_usable_space() {
         let (reserve, household) = (DiskReserve::default(), HouseholdId { shard: 1, suffix: 1 });
-        let get_allowance = |stored_mib: u64| reserve.get_erasure_allowance(household, || Some(stored_mib << 20));
-        assert_eq!(get_allowance(100), None);
+        assert_eq!(reserve.get_erasure_allowance(household), None);
         reserve.set_shard_allowances([(1, 0)].into());
-        assert_eq!([100, 101, 99].map(get_allowance), [SYSTEM_ALLOWANCE_BYTES, 0, SYSTEM_ALLOWANCE_BYTES].map(Some));
-        reserve.set_shard_allowances([(1, 5000)].into());
-        assert_eq!(get_allowance(110), Some(5000));
+        reserve.record_growth(household, || 100 << 20);
+        let get_allowance = |usable_bytes| {
+            reserve.update_state(|state| state.usable_bytes = Some(usable_bytes));
+            reserve.get_erasure_allowance(household)
+        };
+        assert_eq!([100 << 20, 8000, 0].map(get_allowance), [SYSTEM_ALLOWANCE_BYTES, 1000, 0].map(Some));
     }
 }

@@ -90,9 +90,8 @@ impl HostIo for NodeIo<'_> {
         self.node.disk_reserve.get_household_allowance(self.household)
     }
 
-    fn get_erasure_allowance(&self, is_erasing: bool) -> Option<u64> {
-        let read_stored_bytes = || Some(self.node.storage.get_household(self.household)?.get_stored_bytes());
-        self.node.disk_reserve.get_erasure_allowance(self.household, || is_erasing.then(read_stored_bytes)?)
+    fn get_erasure_allowance(&self) -> Option<u64> {
+        self.node.disk_reserve.get_erasure_allowance(self.household)
     }
 
     fn has_log(&self) -> bool {

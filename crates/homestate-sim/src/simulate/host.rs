@@ -124,7 +124,7 @@ impl HostIo for SimulatedIo<'_> {
     }
 
     /// Where rounds are full after one step, the disks are also short of space for an erasure.
-    fn get_erasure_allowance(&self, _is_erasing: bool) -> Option<u64> {
+    fn get_erasure_allowance(&self) -> Option<u64> {
         (self.settings.limits.max_round_bytes == 1).then_some(16 << 10)
     }
 

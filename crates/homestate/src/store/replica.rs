@@ -474,9 +474,9 @@ pub(super) fn reapply_pending_writes(transaction: &mut StoreTransaction<'_>) -> 
     transaction.state.purge_horizon = system::get_purge_horizon(transaction)?;
     transaction.erasures = None;
     let (unpositioned, mut writers) = (transaction.state.unpositioned.clone(), WriterCheck::default());
-    pending::scan_writes(transaction.connection, &unpositioned, &VersionVector::default(), |header, _| {
+    pending::scan_writes(transaction.connection, &unpositioned, &VersionVector::default(), |mut header, _| {
         if writers.is_forbidden(transaction, &header)? {
-            return Ok(ControlFlow::Continue(()));
+            header.supersedes.clear();
         }
         transaction.update_index(&header, 0, Placement::Reapplied).map(ControlFlow::Continue)
     })

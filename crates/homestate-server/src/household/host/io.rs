@@ -65,7 +65,7 @@ pub trait HostIo {
     }
 
     /// Returns the size of the next step of an erasure, if a replica's disk is nearly full.
-    fn get_erasure_allowance(&self, _is_erasing: bool) -> Option<u64> {
+    fn get_erasure_allowance(&self) -> Option<u64> {
         None
     }
 

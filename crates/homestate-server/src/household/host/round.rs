@@ -28,7 +28,7 @@ impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> 
         self.authority.set_summary_age_ms(io.get_limits().summary_age_ms);
         self.authority.set_max_round_bytes(io.get_limits().max_round_bytes);
         self.authority.set_disk_allowance(io.get_disk_allowance());
-        self.authority.set_erasure_allowance(io.get_erasure_allowance(self.authority.is_erasing()));
+        self.authority.set_erasure_allowance(io.get_erasure_allowance());
         if !self.authority.has_work(shard_time_ms) {
             self.schedule_deadline(io.get_limits().max_deadline_wait_ms, now_ms, shard_time_ms);
             return Ok(());

@@ -217,3 +217,20 @@ fn a_peers_write_that_the_policy_forbids_is_a_conflict() {
         world.sync(PHONE);
     }
 }
+
+#[test]
+fn a_forbidden_put_stays_flagged_when_a_peer_brings_the_erasure_of_what_it_replaced() {
+    let mut world = World::create();
+    put(&world, LAPTOP, "rule/door", "owner");
+    (0..2).for_each(|_| world.sync_all());
+    let policy = serde_json::from_str(r#"{"kinds": {"*": {}}, "writers": {"rule/": {"roles": ["owner"]}}}"#).unwrap();
+    world.send_request(contract::Request::SetPolicy(policy)).unwrap();
+    world.sync(PHONE);
+    put(&world, WATCH, "rule/door", "child");
+    world.sync_peers(PHONE, WATCH);
+    world.send_as_operator(Request::Erasure(core::erasure::Request::Erase { id: 1, prefix: "rule/".into() })).unwrap();
+    world.sync(LAPTOP);
+    world.sync_peers(PHONE, LAPTOP);
+    let item = world.get_store(PHONE).get("rule/door").unwrap().item;
+    assert!(item.is_conflict() && item.iter_values().eq(["child"]), "{item:?}");
+}

@@ -9,3 +9,4 @@
 | `test_shard_restore_does_not_revert_a_setting_of_the_admin_api` | It also read `sign-in.json` | Only the statuses | The file is no longer written |
 | The record audit | It excused 401 and 404 between a bootstrap and its restore | It excuses neither | That cluster answers 503 |
 | `late_start_of_a_restore_replaces_no_later_archive` | An emptied cluster backed up at once | It first runs `bootstrap --without-restore` | A cluster that awaits its restore is closed |
+| `test_restore_keeps_the_settings_and_the_writes_that_only_a_device_had`, and the audit's restore with a waiver | JWTs worked at once after `--new-lineage` | They get 401, and the same assertions follow `set-auth` | A passive location may lack a revocation |

@@ -399,6 +399,8 @@ def test_restore_keeps_the_settings_and_the_writes_that_only_a_device_had(cluste
         arguments = ["--location", location, "--new-lineage", "--archive", tmp_path / "archive"]
         (tmp_path / "archive").mkdir()
         home.cluster.run_command("cluster", "restore", *arguments)
+        wait_until(lambda: home.list_statuses(home.gisela) == {401})
+        set_auth(home.cluster, jwks)
         home.call(home.gisela, "put", 503, **write)
         home.run_command("laptop", "sync")
         wait_until(lambda: home.list_statuses(home.gisela) == {200})

@@ -51,8 +51,8 @@ pub enum BackupError {
     )]
     InexactTime { household: HouseholdId, time_ms: u64, base_time_ms: u64 },
     #[error(
-        "the cluster lacks household {0}, and no location shows the end of its log, so an export could return erased \
-         values; `cluster restore --household --allow-gaps` accepts that"
+        "neither the cluster nor a location has the end of this log of household {0}, so an export could return \
+         erased values; `cluster restore --household --allow-gaps` accepts that"
     )]
     UnknownErasures(HouseholdId),
     #[error("the backup store failed: {0}")]

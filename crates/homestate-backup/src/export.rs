@@ -52,6 +52,8 @@ pub struct ExportContext {
     pub highest_generation: Generation,
     /// The location that has the household's last confirmed change, unless a prune has deleted the household there.
     pub archive: Option<Repository>,
+    /// The export reads the running archive, whose erasures the current log has too.
+    pub is_source_archive: bool,
 }
 
 /// What one session shows of the reports that a restore awaits.
@@ -67,7 +69,7 @@ enum Reports {
 /// Returns the items of the scope `scope_name`, or of the default scope, as they were at Unix time `time_ms`, or fails if the
 /// location cannot show that. `open_location` opens a location to which the archive has moved.
 ///
-/// With [`CurrentLog::Head`], the caller passes that log's erasures to [`ExportedItems::apply_erasures`].
+/// With [`CurrentLog::Head`], the caller passes that log to [`ExportedItems::apply_current_log`].
 pub async fn export_household<F: Future<Output = Option<Repository>>>(
     repository: &Repository,
     household: HouseholdId,
@@ -86,21 +88,28 @@ pub async fn export_household<F: Future<Output = Option<Repository>>>(
         result => result?,
     };
     let mut items = ExportedItems::read_image(repository, household, &image, scope_name, spool_directory).await?;
-    if !matches!(current_log, CurrentLog::Head(_)) {
-        items.apply_erasures(read_last_erasures(repository, household, context, spool_directory, open_location).await?);
+    let exists = matches!(current_log, CurrentLog::Head(_));
+    if !exists || !context.is_source_archive {
+        let (records, is_complete) =
+            read_last_erasures(repository, household, context, spool_directory, open_location).await?;
+        if !is_complete && !exists {
+            return Err(BackupError::UnknownErasures(household));
+        }
+        items.apply_erasures(records);
+        items.required_cursor = (!is_complete).then_some(image.head);
     }
     Ok(items)
 }
 
-/// Returns the erasures of a household that the cluster lacks. They are at the end of its last log, which the archive
-/// has, or else `repository` or a location to which that has moved. Fails if none of them shows that end.
+/// Returns the erasures in the archive, or else in `repository` and the locations to which that has moved, and whether
+/// one of them shows the end of the exported log. The cluster's log may be another, or a restored earlier part of it.
 async fn read_last_erasures<F: Future<Output = Option<Repository>>>(
     repository: &Repository,
     household: HouseholdId,
     context: ExportContext,
     spool_directory: &Path,
     open_location: impl Fn(String) -> F,
-) -> Result<ErasureRecords> {
+) -> Result<(ErasureRecords, bool)> {
     let mut locations = vec![(repository.clone(), SourceKind::Passive)];
     locations.extend(context.archive.map(|archive| (archive, SourceKind::Archive)));
     let (mut records, mut followed_archive_id) = (ErasureRecords::default(), 0);
@@ -111,8 +120,13 @@ async fn read_last_erasures<F: Future<Output = Option<Repository>>>(
                 result => result?,
             };
         visit_records(&location, household, &replayed.image, |record| records.add_writes(record)).await?;
-        if has_last_log(&location, context.highest_generation, kind, &replayed).await? {
-            return Ok(records);
+        // If the household continued without this archive, the cluster's log has the later erasures.
+        let ends_here = matches!(context.current_log, CurrentLog::Head(_)) && replayed.is_session_open && {
+            let register = location.read_register().await?;
+            register.get_open().is_some_and(|record| record.home == register.home)
+        };
+        if ends_here || has_last_log(&location, context.highest_generation, kind, &replayed).await? {
+            return Ok((records, true));
         }
         if let Some(session) = replayed.session.filter(|session| session.archive_id > followed_archive_id)
             && kind == SourceKind::Passive
@@ -122,7 +136,7 @@ async fn read_last_erasures<F: Future<Output = Option<Repository>>>(
             locations.extend(open_location(successor).await.map(|successor| (successor, SourceKind::Passive)));
         }
     }
-    Err(BackupError::UnknownErasures(household))
+    Ok((records, false))
 }
 
 /// Returns the Unix time at which `household` was as `manifest` has it.

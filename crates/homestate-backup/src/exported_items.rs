@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, path::Path};
 
 use homestate_core::{
-    HouseholdId,
+    Cursor, HouseholdId,
     batch::Operation,
     erasure::{DeletedScope, Erasures},
     item::{Item, LiveVersion},
@@ -11,6 +11,7 @@ use homestate_core::{
     scope::{self, SCOPE_PREFIX, ScopeId, ScopeRecord},
     system,
     token::is_under_prefix,
+    view::ItemView,
 };
 use roaring::RoaringTreemap;
 
@@ -34,6 +35,8 @@ pub struct ExportedItems {
     /// Those that the image contains.
     applied_erasures: ErasureRecords,
     later_erasures: Erasures,
+    /// Only a log that contains it is known to have the remaining erasures.
+    pub(crate) required_cursor: Option<Cursor>,
 }
 
 impl ExportedItems {
@@ -81,7 +84,16 @@ impl ExportedItems {
         visit_records(repository, household, image, add_live_writes).await?;
         run_blocking(move || {
             let (merge, later_erasures) = (versions.start_merge()?, Erasures::default());
-            Ok(Self { merge, versions, values, scope_id, omitted_scopes, applied_erasures, later_erasures })
+            Ok(Self {
+                merge,
+                versions,
+                values,
+                scope_id,
+                omitted_scopes,
+                applied_erasures,
+                later_erasures,
+                required_cursor: None,
+            })
         })
         .await
     }
@@ -99,8 +111,15 @@ impl ExportedItems {
     }
 
     /// Omits the keys of those of `records` that follow the export's time.
-    pub fn apply_erasures(&mut self, records: ErasureRecords) {
+    pub(crate) fn apply_erasures(&mut self, records: ErasureRecords) {
         records.collect_missing(&self.applied_erasures, &mut self.later_erasures);
+    }
+
+    /// Applies the erasures of the cluster's `log`. Returns false if that is another log than the exported one, whose own
+    /// erasures are then unknown.
+    pub fn apply_current_log(&mut self, log: &mut dyn ItemView) -> homestate_core::Result<bool> {
+        self.apply_erasures(ErasureRecords::load(log)?);
+        self.required_cursor.map_or(Ok(true), |cursor| log.contains_cursor(cursor))
     }
 
     /// Records that the household has the stored `key` now.

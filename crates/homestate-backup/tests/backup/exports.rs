@@ -22,7 +22,12 @@ impl Node {
 
     fn build_export_context(&self, current_log: CurrentLog) -> ExportContext {
         let highest_generation = self.storage.get_shard_status(HOUSEHOLD.shard).highest_generation;
-        ExportContext { current_log, highest_generation, archive: Some(self.repository.clone()) }
+        ExportContext {
+            current_log,
+            highest_generation,
+            archive: Some(self.repository.clone()),
+            is_source_archive: true,
+        }
     }
 
     pub async fn export_items(&self, time_ms: u64) -> Result<Vec<Item>> {

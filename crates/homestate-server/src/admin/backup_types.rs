@@ -162,6 +162,9 @@ pub struct StartRestore {
     /// Without: makes the cluster a drill.
     #[serde(default)]
     pub new_lineage: Option<NewLineage>,
+    /// Of the cluster directory's token. Without the archive's settings, the cluster accepts no other one, and no JWT.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub provisioning_token_hash: Option<TokenHash>,
     /// Where the new lineage archives.
     #[serde(default)]
     pub archive_location: Option<String>,

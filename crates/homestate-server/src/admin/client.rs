@@ -24,7 +24,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     COMMAND_HEADER, ClusterConfiguration, SIGNATURE_HEADER, build_signed_message, change_tags::INITIAL_TAG,
-    command::generate_command_header, provisioning::IDEMPOTENCY_HEADER, types::*,
+    command::generate_command_header, provisioning::INVITE_NONCE_HEADER, types::*,
 };
 use crate::{NodeId, test_controls::TestControls};
 
@@ -76,8 +76,8 @@ pub struct AdminClient {
     has_adaptive_timeout: bool,
     /// The value of [`COMMAND_HEADER`].
     command: Option<String>,
-    /// The value of [`IDEMPOTENCY_HEADER`].
-    idempotency_key: Option<String>,
+    /// The value of [`INVITE_NONCE_HEADER`].
+    invite_nonce: Option<String>,
 }
 
 impl AdminClient {
@@ -101,7 +101,7 @@ impl AdminClient {
             retry_timeout: Duration::from_secs(20),
             has_adaptive_timeout: false,
             command: None,
-            idempotency_key: None,
+            invite_nonce: None,
         })
     }
 
@@ -261,7 +261,7 @@ impl AdminClient {
 
     /// Creates one invite, however often the request is repeated.
     pub async fn request_invite(&self, household: HouseholdId, request: &CreateInvite) -> Result<InviteCreated> {
-        let client = Self { idempotency_key: Some(crate::credentials::generate_token()), ..self.clone() };
+        let client = Self { invite_nonce: Some(crate::credentials::generate_token()), ..self.clone() };
         client.call(Method::POST, &format!("/v1/admin/households/{household}/invites"), request).await
     }
 
@@ -376,7 +376,7 @@ impl AdminClient {
 
     /// `limit` bounds each silence, so a response that makes progress may take longer.
     async fn send(&self, address: &str, method: Method, path: &str, body: Bytes, limit: Duration) -> Result<Bytes> {
-        let request = [(COMMAND_HEADER, &self.command), (IDEMPOTENCY_HEADER, &self.idempotency_key)]
+        let request = [(COMMAND_HEADER, &self.command), (INVITE_NONCE_HEADER, &self.invite_nonce)]
             .into_iter()
             .filter_map(|(name, value)| Some((name, value.as_ref()?)))
             .fold(Request::builder(), |builder, (name, value)| builder.header(name, value))

@@ -12,7 +12,7 @@ use axum::{
 use base64::{Engine, engine::general_purpose::STANDARD};
 use futures::stream;
 use homestate_api::MAX_PAGE_VALUE_BYTES;
-use homestate_backup::{CurrentLog, ErasureRecords, ExportContext, ExportedItems};
+use homestate_backup::{BackupError, CurrentLog, ExportContext, ExportedItems};
 use homestate_core::{Error, HouseholdId, item::Item, view::ItemView};
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -66,6 +66,7 @@ pub async fn export_household(
             None if is_archive && (node.get_archive_setting().is_none() || node.is_drill()) => Some(repository.clone()),
             None => None,
         };
+        let is_source_archive = is_archive && get_running_archive(node).is_some();
         let highest_generation = node.storage.get_shard_status(household.shard).highest_generation;
         let open_location = |location: String| async move { open_repository(&location).await.ok() };
         let mut items = homestate_backup::export_household(
@@ -73,13 +74,13 @@ pub async fn export_household(
             household,
             body.scope.as_deref(),
             body.time_ms,
-            ExportContext { current_log, highest_generation, archive },
+            ExportContext { current_log, highest_generation, archive, is_source_archive },
             &node.config.data_directory,
             open_location,
         )
         .await?;
-        if head > 0 {
-            items.apply_erasures(node.query_household(household, |reader| ErasureRecords::load(reader)).await?);
+        if head > 0 && !node.query_household(household, |reader| items.apply_current_log(reader)).await? {
+            return Err(BackupError::UnknownErasures(household).into());
         }
         let mut later_keys = None;
         if body.with_deletions && head > 0 {

@@ -120,7 +120,10 @@ pub async fn create_invite(
     headers: HeaderMap,
     JsonBody(body): JsonBody<CreateInvite>,
 ) -> NodeResult<Json<InviteCreated>> {
-    let choice = super::provisioning::choose_invite_secret(&headers, household, &body);
+    // Without cluster time, no retry gets the same secret.
+    let now_ms = node.consensus.get_cluster_time_ms().unwrap_or_else(rand::random);
+    let lifetime_s = body.expires_in_s.unwrap_or(DEFAULT_INVITE_LIFETIME_S);
+    let choice = super::provisioning::choose_invite_secret(&headers, household, lifetime_s, now_ms);
     issue_invite(&node, household, Principal::for_cloud(Role::Owner), body, Some(choice)).await.map(Json)
 }
 

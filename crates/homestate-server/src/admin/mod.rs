@@ -142,7 +142,7 @@ fn build_routes() -> Routes {
         .add::<ExportHousehold, HouseholdExport, _>(Method::POST, "/households/{household}/export", export::export_household,
             "Read a household's items as of a past time from the backups and the archive. Repeat until `done`.")
         .add::<CreateInvite, InviteCreated, _>(Method::POST, "/households/{household}/invites", create_invite,
-            "Create a single-use invite. A retry with the same `Idempotency-Key` header returns the same one.")
+            "Create a single-use invite.")
         .add::<(), Done, _>(Method::DELETE, "/households/{household}/devices/{device}", remove_device,
             "Remove a device.")
         .add::<(), Policy, _>(Method::GET, "/households/{household}/policy", get_policy,

@@ -30,9 +30,9 @@ use crate::{
     Node, NodeError, NodeResult,
     archive::{
         ArchivePhase, ArchiveSetting, ClusterState, LEASE_DURATION, NodeArchive, NodeShard, PING_TIMEOUT,
-        check_no_retired_credential, clear_awaited_restore, complete_lineage, end_outdated_session,
+        SettingsSource, check_no_retired_credential, clear_awaited_restore, complete_lineage, end_outdated_session,
         get_cluster_archive, get_cluster_id, get_first_lineage_id, inherit_settings, open_repository,
-        open_responsive_repository, read_archive_setting, succeed_cluster, watch_location,
+        open_responsive_repository, read_archive_setting, read_stored_state, succeed_cluster, watch_location,
     },
     credentials::Api,
     http::JsonBody,
@@ -73,7 +73,12 @@ pub async fn start_restore(
         node.consensus.change_cluster(change).await?;
     }
     if archive.is_some() || is_passive {
-        inherit_settings(&node, &records, archive).await?;
+        let has_lost_settings = allow_gaps && read_stored_state(&repository, true).await?.is_none();
+        let source = match archive.is_some() && (is_passive || has_lost_settings) {
+            true => SettingsSource::Unconfirmed(request.provisioning_token_hash.as_ref()),
+            false => SettingsSource::Confirmed,
+        };
+        inherit_settings(&node, &records, source, archive).await?;
     }
     tracing::warn!(backup = summary.id, ?household, "the operator started a restore");
     Ok(Json(BackupPlan {

@@ -208,10 +208,26 @@ async fn record_recovery(node: &Node, archive_id: Option<u64>) -> NodeResult<()>
     node.settings.set_setting(RECOVERY_RECORD, &recovery).await
 }
 
+/// How far a whole restore may trust the credentials in its backup's settings.
+pub(crate) enum SettingsSource<'a> {
+    /// The archive's last state, or any state in a drill.
+    Confirmed,
+    /// It may lack a revocation. The hash is that of the cluster directory's provisioning token.
+    Unconfirmed(Option<&'a TokenHash>),
+}
+
 /// Gives a cluster that is being restored the settings in a backup's `records`. `archive_id` is that of the restore.
-pub(crate) async fn inherit_settings(node: &Node, records: &Records, archive_id: Option<u64>) -> NodeResult<()> {
+pub(crate) async fn inherit_settings(
+    node: &Node,
+    records: &Records,
+    source: SettingsSource<'_>,
+    archive_id: Option<u64>,
+) -> NodeResult<()> {
     // The states of each owner of a location have versions of their own.
     merge_state(node, 0, records).await?;
+    if let SettingsSource::Unconfirmed(provisioning_hash) = source {
+        revoke_unconfirmed_credentials(node, provisioning_hash).await?;
+    }
     record_recovery(node, archive_id).await
 }
 
@@ -267,7 +283,7 @@ pub(crate) async fn recover_settings(
     record_recovery(node, archive_id).await
 }
 
-/// Without an archive, nothing shows whether the survivors have missed a revocation through the admin API. So the
+/// Without an archive, nothing shows whether the survivors or a backup have missed a revocation through the admin API. So the
 /// cluster refuses JWTs, and every provisioning token but `provisioning_hash`, until a command sets them again.
 async fn revoke_unconfirmed_credentials(node: &Node, provisioning_hash: Option<&TokenHash>) -> NodeResult<()> {
     let map = node.settings.read_cluster_map().await?;
@@ -276,7 +292,9 @@ async fn revoke_unconfirmed_credentials(node: &Node, provisioning_hash: Option<&
         node.settings.set_setting_unless_changed(map.version, SIGN_IN_RECORD, &SetAuth { auth: None }).await?;
     }
     let accepted = node.trust.list_token_hashes(Api::Provisioning);
-    let confirmed = Vec::from_iter(accepted.iter().filter(|hash| Some(*hash) == provisioning_hash).cloned());
+    let is_current =
+        |hash: &&TokenHash| accepted.contains(hash) || !map.records.contains_key(&format_retired_key(hash.as_str()));
+    let confirmed = Vec::from_iter(provisioning_hash.filter(is_current).cloned());
     if confirmed != accepted && !has_current_command(&map, PROVISIONING_TOKEN_FILE) {
         node.settings
             .set_setting_unless_changed(map.version, PROVISIONING_TOKEN_FILE, &TokensRecord(confirmed))

@@ -98,6 +98,7 @@ pub async fn run_restore(args: RestoreArgs) -> Result<Output> {
         take_over,
         lineage_id: directory.read_lineage_id(),
         new_lineage: pending.as_ref().map(|pending| pending.lineage.clone()),
+        provisioning_token_hash: directory.read_provisioning_hash()?,
         archive_location: args.archive.clone(),
         known_archive: directory.read_archive_record()?,
     };
@@ -107,6 +108,12 @@ pub async fn run_restore(args: RestoreArgs) -> Result<Output> {
         Some(token_file) if drill => eprintln!("The drill's service token is in {token_file}."),
         Some(token_file) => report_new_lineage(token_file),
         None => {}
+    }
+    if new_lineage || household.is_none() && !drill && !plan.gaps.is_empty() {
+        eprintln!(
+            "Without the archive's settings, JWTs are refused until `cluster set-auth`, and so is every provisioning \
+             token but this directory's."
+        );
     }
     record_archive(&directory, plan.archive, args.archive.as_ref().unwrap_or(&plan.location));
     if plan.archive.is_some() {

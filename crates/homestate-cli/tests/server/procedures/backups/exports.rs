@@ -387,3 +387,23 @@ async fn export_omits_a_deleted_scope_whose_name_is_in_use_again() {
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn export_applies_the_erasures_of_its_own_log_beside_a_namesake_or_fails() {
+    let (mut cluster, [archive, second]) = (start_single_shard().await, [(); 2].map(|()| Location::create()));
+    let household = cluster.create_household().await;
+    archive.back_up(&cluster).await;
+    put_rule(&cluster, 1, household, "private").await;
+    second.back_up(&cluster).await;
+    archive.back_up(&cluster).await;
+    let time_ms = archive.back_up(&cluster).await["backup"].clone();
+    call_service(&cluster, household, "erase", &json!({"prefix": "rule"})).await;
+    erase_cluster(&mut cluster).await;
+    expect_success("cluster bootstrap --without-restore", cluster.get_path()).await;
+    let path = format!("/v1/admin/households/{household}");
+    cluster.admin.call::<Value>(Method::PUT, &path, &json!({"name": "test"})).await.unwrap();
+    for (location, expected_code) in [(&archive, 0), (&second, 1)] {
+        let (exit_code, lines) = run_export(&cluster, household, &format!("--at {time_ms} {}", location.option)).await;
+        assert!(exit_code == Some(expected_code) && !lines.contains("private"), "{lines}");
+    }
+}

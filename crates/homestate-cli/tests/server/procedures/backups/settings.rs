@@ -257,3 +257,20 @@ async fn restored_shard_does_not_serve_before_the_settings_are_restored() {
     call_service(&cluster, household, "get", &json!({"key": "rule"})).await;
     assert!(cluster.admin.get_cluster_status().await.unwrap().escrow_revoked);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restore_with_a_waiver_accepts_no_jwt_and_only_the_provisioning_token_of_the_directory() {
+    let (mut cluster, [archive, second, next]) = (start_single_shard().await, [(); 3].map(|()| Location::create()));
+    set_jwt_issuer(&cluster, Some("replaced")).await;
+    expect_success("cluster rotate-token provisioning", cluster.get_path()).await;
+    archive.back_up(&cluster).await;
+    second.back_up(&cluster).await;
+    for command in ["cluster rotate-token provisioning", "cluster rotate-token provisioning --finish"] {
+        expect_success(command, cluster.get_path()).await;
+    }
+    erase_cluster(&mut cluster).await;
+    run_at(&cluster, &format!("restore --new-lineage --archive {}", next.path.display()), &second).await;
+    let configuration = cluster.admin.get_configuration().await.unwrap();
+    let expected_hash = TokenHash::compute(read_token(cluster.get_path(), "provisioning").as_bytes());
+    assert_eq!((configuration.auth, configuration.provisioning_tokens), (None, vec![expected_hash]));
+}

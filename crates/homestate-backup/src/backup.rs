@@ -77,7 +77,7 @@ pub async fn back_up_shard(
     )?;
     let is_scrubbed = match previous.as_ref().filter(|_| !is_full) {
         Some(previous) if is_scrub_due(repository, shard, &previous.header, sequence).await? => {
-            find_damaged_objects(repository, previous)
+            find_damaged_objects(repository, previous, |_| true)
                 .await?
                 .iter()
                 .for_each(|object| _ = intact_objects.remove(object));

@@ -65,7 +65,10 @@ pub async fn prune_backups(
     if ids.first() != Some(&first_kept_id) {
         let shards = futures::stream::iter(0..repository.count_shards().await?).map(Ok);
         shards
-            .try_for_each_concurrent(REQUEST_CONCURRENCY, |shard| check_kept_objects(repository, shard, first_kept_id))
+            .try_for_each_concurrent(REQUEST_CONCURRENCY, |shard| {
+                let manifest = kept.first().and_then(|summary| *summary.manifests.get(shard as usize)?);
+                check_kept_objects(repository, shard, first_kept_id, manifest)
+            })
             .await?;
     }
     // Summaries go first, so that an interrupted prune leaves no complete backup damaged.

@@ -1,14 +1,15 @@
 //! Reads the objects that a shard's backups share again, because damage need not change an object's size or tag.
 //!
 //! A small shard is read at each backup. A large one is read once among the backups that a prune keeps, and at least
-//! every [`MAX_SCRUB_AGE_MS`]. So one kept backup was intact when it was made.
+//! every [`MAX_SCRUB_AGE_MS`]. So one kept backup was intact when it was made. A prune also reads the packs whose
+//! predecessors it deletes.
 
 use futures::{StreamExt, TryStreamExt};
 
 use crate::{
     BackupError, BackupId, Repository, Result,
     error::ignore_damage,
-    layout::{DataObject, locate_scrubs},
+    layout::{DataObject, ManifestId, locate_data, locate_manifests, locate_scrubs},
     manifest::{HouseholdBackup, ManifestHeader, ManifestRoot},
     repository::{decode_object, run_blocking},
 };
@@ -62,8 +63,12 @@ async fn delete_scrub_records(repository: &Repository, shard: u32, kept_name: Op
     repository.delete_objects(names.collect()).await.map(drop)
 }
 
-/// Returns the index of `root` if that is damaged, and otherwise the packs in which a used document is.
-pub(crate) async fn find_damaged_objects(repository: &Repository, root: &ManifestRoot) -> Result<Vec<DataObject>> {
+/// Returns the index of `root` if that is damaged, and otherwise the selected packs in which a used document is.
+pub(crate) async fn find_damaged_objects(
+    repository: &Repository,
+    root: &ManifestRoot,
+    is_selected: impl Fn(&DataObject) -> bool,
+) -> Result<Vec<DataObject>> {
     let Some(manifest) = ignore_damage(root.clone().load_index(repository).await)? else {
         return Ok(Vec::from_iter(root.get_index_object().cloned()));
     };
@@ -71,6 +76,7 @@ pub(crate) async fn find_damaged_objects(repository: &Repository, root: &Manifes
     for blob in manifest.households.iter().flat_map(HouseholdBackup::iter_blobs) {
         packs[blob.pack].1.push(blob.offset as usize..(blob.offset + blob.byte_count) as usize);
     }
+    packs.retain(|(object, _)| is_selected(object));
     let checks = futures::stream::iter(packs).map(|(object, ranges)| async move {
         let name = object.name.clone();
         let check = async {
@@ -87,13 +93,30 @@ pub(crate) async fn find_damaged_objects(repository: &Repository, root: &Manifes
     checks.buffer_unordered(READ_CONCURRENCY).try_concat().await
 }
 
-/// Call it before a prune keeps only the backups from `first_kept_id` on. Fails if they may all share a damaged object.
-pub(crate) async fn check_kept_objects(repository: &Repository, shard: u32, first_kept_id: BackupId) -> Result<()> {
-    let Some(root) = ManifestRoot::read_newest(repository, shard).await? else { return Ok(()) };
-    if is_small(&root.header) || read_scrub_time_ms(repository, shard).await? >= first_kept_id {
+/// Call it before a prune keeps only the backups from `first_kept_id` on, of which the first has `first_kept_manifest`.
+/// Fails if they may all share a damaged object.
+pub(crate) async fn check_kept_objects(
+    repository: &Repository,
+    shard: u32,
+    first_kept_id: BackupId,
+    first_kept_manifest: Option<ManifestId>,
+) -> Result<()> {
+    let ids = repository.list_numbers(&locate_manifests(shard)).await?;
+    let (Some(&[_, oldest_sequence]), Some(&newest_id)) = (ids.first(), ids.last()) else { return Ok(()) };
+    let root = ignore_damage(ManifestRoot::read(repository, shard, newest_id).await)?;
+    let Some(root) = root.filter(|root| !is_small(&root.header)) else { return Ok(()) };
+    let scrub_time_ms = read_scrub_time_ms(repository, shard).await?;
+    // Every kept backup has such a pack, and a deleted one has an earlier copy of its households.
+    let is_last_copy = |object: &DataObject| {
+        let sequence = locate_data(shard).parse_name(&object.name).map_or(0, |[sequence, _]| sequence);
+        sequence > oldest_sequence && first_kept_manifest.is_some_and(|[_, kept_sequence]| sequence <= kept_sequence)
+    };
+    let is_selected =
+        |object: &DataObject| scrub_time_ms < first_kept_id || scrub_time_ms < newest_id[1] && is_last_copy(object);
+    if !root.header.packs.iter().any(|pack| is_selected(&pack.object)) {
         return Ok(());
     }
-    let Some(damaged) = find_damaged_objects(repository, &root).await?.pop() else { return Ok(()) };
+    let Some(damaged) = find_damaged_objects(repository, &root, is_selected).await?.pop() else { return Ok(()) };
     delete_scrub_records(repository, shard, None).await?;
     Err(BackupError::build_damaged(&damaged.name, "no backup was deleted; the next one uploads its content again"))
 }

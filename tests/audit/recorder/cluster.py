@@ -64,15 +64,18 @@ class Cluster:
         for index, zone in enumerate(self.zones):
             self.deploy_node(index + 1, zone)
         self.wait_until_healthy("the start")
-        jwks = self.options.output_directory / "jwks.json"
-        identity_provider.write_jwks(jwks)
-        issuer = ["--issuer", identity_provider.ISSUER, "--audience", identity_provider.AUDIENCE]
-        self.runner.require_admin_command("cluster", "set-auth", *issuer, "--jwks", jwks)
+        self.set_auth()
         if self.options.topology == "regions":
             self.shard_count += 2
             placement = ["--placement", PLACEMENT, "--regions", ",".join(PLACEMENT_REGIONS)]
             self.runner.require_admin_command("cluster", "add-shards", "--total", self.shard_count, *placement)
             self.wait_until_healthy("add-shards")
+
+    def set_auth(self) -> None:
+        jwks = self.options.output_directory / "jwks.json"
+        identity_provider.write_jwks(jwks)
+        issuer = ["--issuer", identity_provider.ISSUER, "--audience", identity_provider.AUDIENCE]
+        self.runner.require_admin_command("cluster", "set-auth", *issuer, "--jwks", jwks)
 
     def deploy_node(self, node_id: int, zone: str) -> Node:
         directory = self.options.cluster_directory / "nodes" / str(node_id)

@@ -288,3 +288,19 @@ async fn prune_to_fewer_backups_reads_the_packs_that_no_kept_backup_has_read() {
     shard.node.prune_backups(1).await;
     shard.check_restore(&[]).await;
 }
+
+#[tokio::test]
+async fn prune_keeps_the_last_intact_predecessor_of_a_damaged_pack() {
+    let mut shard = Shard::create(48, 200_000);
+    shard.node.back_up().await;
+    let earlier_packs = shard.list_objects("data");
+    shard.put_value(build_id(7), "large", generate_bytes(7, 1 << 20));
+    shard.node.back_up().await;
+    flip_bit(shard.list_objects("data").into_iter().filter(|path| !earlier_packs.contains(path)).collect());
+    shard.node.back_up().await;
+    let result = prune_backups(&shard.node.repository, shard.node.cluster, 2, BackupId::MAX).await;
+    assert!(matches!(result, Err(BackupError::Damaged { .. })), "{result:?}");
+    shard.node.back_up().await;
+    shard.node.prune_backups(2).await;
+    shard.check_restore(&[]).await;
+}

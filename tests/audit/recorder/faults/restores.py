@@ -140,6 +140,7 @@ def restore_without_archive(cluster: Cluster, node: Node, generator: Random) -> 
         archive = runner.get_archive_directory()
         archive.mkdir()
         run_restore_command(cluster, "--location", backup, "--new-lineage", "--archive", archive)
+        cluster.set_auth()
         write_new_secret(cluster.options.webhook_secret_file)
         runner.require_admin_command("cluster", "resume-outbox")
         shared.is_service_paused.value = 0

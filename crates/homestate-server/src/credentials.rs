@@ -51,8 +51,16 @@ impl Api {
     }
 }
 
+/// Marks the tokens of release 0.5.0 and later, whose revocation the cluster lists. An earlier token never has it at its
+/// end, because the last character of 32 bytes in base64 has two zero bits.
+const TRACKED_TOKEN_SUFFIX: char = '5';
+
 pub(crate) fn generate_token() -> String {
-    URL_SAFE_NO_PAD.encode(rand::random::<[u8; 32]>())
+    format!("{}{TRACKED_TOKEN_SUFFIX}", URL_SAFE_NO_PAD.encode(rand::random::<[u8; 32]>()))
+}
+
+pub(crate) fn is_tracked_token(token: &str) -> bool {
+    token.ends_with(TRACKED_TOKEN_SUFFIX)
 }
 
 /// The operator's secrets. No node holds them.

@@ -135,6 +135,7 @@ pub async fn abandon_archive(
     headers: HeaderMap,
     JsonBody(lineage): JsonBody<NewLineage>,
 ) -> NodeResult<Json<ArchiveStopped>> {
+    node.check_no_awaited_restore()?;
     let host = NodeArchive::new(&node, Some(begin_archive_command(&node, &headers).await?));
     let location = node.get_archive_setting().map(|setting| setting.location);
     // It only shows the operator a claim that the cluster has not read yet.

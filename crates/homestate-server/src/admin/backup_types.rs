@@ -4,7 +4,7 @@ use homestate_core::{DeviceId, HouseholdId, Version};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::credentials::TokenHash;
+use crate::credentials::{Api, TokenHash};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
@@ -165,6 +165,9 @@ pub struct StartRestore {
     /// Of the cluster directory's token. Without the archive's settings, the cluster accepts no other one, and no JWT.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub provisioning_token_hash: Option<TokenHash>,
+    /// The cluster directory's tokens from release 0.4.0 or earlier. The restore fails if the archive lists other ones.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub untracked_tokens: Vec<(Api, TokenHash)>,
     /// Where the new lineage archives.
     #[serde(default)]
     pub archive_location: Option<String>,

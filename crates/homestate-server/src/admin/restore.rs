@@ -30,9 +30,10 @@ use crate::{
     Node, NodeError, NodeResult,
     archive::{
         ArchivePhase, ArchiveSetting, ClusterState, LEASE_DURATION, NodeArchive, NodeShard, PING_TIMEOUT,
-        SettingsSource, check_no_retired_credential, clear_awaited_restore, complete_lineage, end_outdated_session,
-        get_cluster_archive, get_cluster_id, get_first_lineage_id, inherit_settings, open_repository,
-        open_responsive_repository, read_archive_setting, read_stored_state, succeed_cluster, watch_location,
+        SettingsSource, check_no_retired_credential, check_untracked_tokens, clear_awaited_restore, complete_lineage,
+        end_outdated_session, get_cluster_archive, get_cluster_id, get_first_lineage_id, inherit_settings,
+        open_repository, open_responsive_repository, read_archive_setting, read_stored_state, succeed_cluster,
+        watch_location,
     },
     credentials::Api,
     http::JsonBody,
@@ -154,6 +155,7 @@ async fn claim_location(
     })?;
     if record.cluster_id != cluster_id {
         check_no_retired_credential(node, records, &[Api::Admin, Api::Service, Api::Provisioning])?;
+        check_untracked_tokens(records, &request.untracked_tokens)?;
         // The ping only guards against an operator's error.
         if !request.take_over && source.ping_cluster(record.cluster_id, PING_TIMEOUT).await? {
             return Err(NodeError::Conflict(

@@ -78,13 +78,27 @@ impl ClusterState {
 
     /// Reports whether a rotation or a waiver has made the cluster refuse `token` at `api`.
     pub fn is_token_revoked(&self, api: Api, token: &str) -> bool {
-        decode_record(&self.records, api.get_token_file())
-            .is_some_and(|TokensRecord(hashes)| !hashes.contains(&TokenHash::compute(token.as_bytes())))
+        has_other_tokens(&self.records, api, &TokenHash::compute(token.as_bytes()))
     }
 
     pub fn is_issuer_replaced(&self, fingerprint: &str) -> bool {
         self.records.contains_key(&format_retired_key(fingerprint))
     }
+}
+
+fn has_other_tokens(records: &Records, api: Api, hash: &TokenHash) -> bool {
+    decode_record(records, api.get_token_file()).is_some_and(|TokensRecord(hashes)| !hashes.contains(hash))
+}
+
+/// Fails unless the archive's `records` accept each of `tokens`. Release 0.4.0 listed no revoked token, so a token of
+/// that release counts as revoked once the archive has others.
+pub(crate) fn check_untracked_tokens(records: &Records, tokens: &[(Api, TokenHash)]) -> NodeResult<()> {
+    let Some((api, _)) = tokens.iter().find(|(api, hash)| has_other_tokens(records, *api, hash)) else { return Ok(()) };
+    Err(NodeError::Conflict(format!(
+        "the archive accepts another {name} token, so this directory's may be revoked; use a current cluster \
+         directory, or run `cluster rotate-token {name}` and its --finish first",
+        name = api.get_name()
+    )))
 }
 
 /// Returns the running archive if it may have settings that `map` lacks.

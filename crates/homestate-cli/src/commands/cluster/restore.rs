@@ -99,6 +99,7 @@ pub async fn run_restore(args: RestoreArgs) -> Result<Output> {
         lineage_id: directory.read_lineage_id(),
         new_lineage: pending.as_ref().map(|pending| pending.lineage.clone()),
         provisioning_token_hash: directory.read_provisioning_hash()?,
+        untracked_tokens: directory.list_untracked_tokens(),
         archive_location: args.archive.clone(),
         known_archive: directory.read_archive_record()?,
     };

@@ -106,6 +106,7 @@ async fn bootstrapped_cluster_and_successor_serve_no_client_before_their_restore
         let unused_location = Location::create();
         let backup = format!("cluster backup {}", unused_location.option);
         expect_refusal(&backup, empty_cluster.get_path(), "awaits its restore").await;
+        expect_refusal("cluster stop-archive --new-lineage", empty_cluster.get_path(), "awaits its restore").await;
         expect_success("cluster pause-outbox", empty_cluster.get_path()).await;
     }
     assert!(successor.read_metric(4, "restoring_shards").await > 0);

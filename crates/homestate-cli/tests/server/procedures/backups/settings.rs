@@ -274,3 +274,19 @@ async fn restore_with_a_waiver_accepts_no_jwt_and_only_the_provisioning_token_of
     let expected_hash = TokenHash::compute(read_token(cluster.get_path(), "provisioning").as_bytes());
     assert_eq!((configuration.auth, configuration.provisioning_tokens), (None, vec![expected_hash]));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restore_refuses_a_token_of_an_earlier_release_that_the_archive_does_not_accept() {
+    let (cluster, location) = (start_single_shard().await, Location::create());
+    let outdated_directory = copy_operator_files(&cluster);
+    // The archive lists no retirement of it, as after a rotation by release 0.4.0.
+    fs::write(outdated_directory.path().join("service.token"), "A".repeat(43)).unwrap();
+    expect_success("cluster rotate-token service", cluster.get_path()).await;
+    location.back_up(&cluster).await;
+    let successor = Cluster::start_successor_of(&ClusterDirectory::open(outdated_directory.path()).unwrap()).await;
+    let restore = format!("cluster restore --take-over {}", location.option);
+    expect_refusal(&restore, successor.get_path(), "may be revoked").await;
+    for arguments in ["cluster rotate-token service", "cluster rotate-token service --finish", &restore] {
+        expect_success(arguments, successor.get_path()).await;
+    }
+}

@@ -6,9 +6,9 @@
 
 **Cause.** The erasure clears the stored writes, and the submitter preferred its own copy.
 
-**Fix.** The submitter uses the stored writes if an erasure after the submission covers one of their keys.
+**Fix.** The submitter uses the stored writes if an erasure after the submission covers one of their keys. When a store applies an
+erasure, it also drops the covered `writes` and `writes_on_success` from its entries of earlier gated commits.
 
-**Open.** Its store keeps the action's `writes` and `writes_on_success` until the action ends, so the tester's script still fails
-its search of the files. Removing them changes what a restore applies again, and was not tried.
+**Open.** No test restores the cloud after such an entry has lost its writes.
 
-**Test.** `late_effect_applies_no_success_write_that_was_erased_after_its_commit`.
+**Test.** `late_effect_applies_no_success_write_that_was_erased_after_its_commit` and `claim_does_not_bring_back_an_erased_success_write`.

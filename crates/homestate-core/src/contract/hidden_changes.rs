@@ -59,7 +59,8 @@ impl Reader {
                 break;
             };
             let seen_position = if self.has_comparable_positions { self.knowledge.cursor.position } else { 0 };
-            is_proven = all.omitted_position <= seen_position;
+            is_proven = all.omitted_position <= seen_position
+                && self.knowledge.unpositioned.contains_all(&all.omitted_unpositioned);
             for replaced in replaced {
                 if self.has_seen(read, replaced.version, replaced.position.filter(|_| self.has_comparable_positions)) {
                     continue;

@@ -15,9 +15,10 @@ use super::{
     write_basis::resolve_listed_writes,
 };
 use crate::{
-    Cursor, DeviceId, Result,
+    Cursor, Position, Result,
     delegation::Delegation,
     item::PreparedWrite,
+    membership,
     model::{record::apply_submitted_writes, replacements::Replacements},
     request::Context,
     system::{self, SystemKey},
@@ -90,7 +91,7 @@ impl SuccessWrites {
             Predecessors::extend_bases(transaction, id, &mut self.writes)?;
             let delegation = self.allowed_prefixes.map(Delegation::new);
             if !transaction.is_device() {
-                flag_forbidden_writes(transaction, id.device, delegation.as_ref(), &mut self.writes)?;
+                flag_forbidden_writes(transaction, id, delegation.as_ref(), &mut self.writes)?;
             } else if let Some(delegation) = delegation {
                 let writes = self.writes.iter().map(|write| (write.key.as_str(), write.value.as_deref()));
                 delegation.declare_for_writes(transaction, writes)?;
@@ -107,15 +108,23 @@ impl SuccessWrites {
     }
 }
 
-/// Makes each of `writes` that `submitter` may not make now a conflict beside what it would replace, as an upload of it would
+/// Makes each of `writes` that the submitter of `id` may not make now a conflict beside what it would replace, as an upload of it would
 /// be. The gate has never checked those of a local commit, and the rules may have changed since any other.
 fn flag_forbidden_writes(
     transaction: &mut dyn Transaction,
-    submitter: DeviceId,
+    id: &ActionId,
     delegation: Option<&Delegation>,
     writes: &mut [PreparedWrite],
 ) -> Result<()> {
-    let (policy, principal) = (get_policy(transaction)?, find_current_principal(transaction, submitter)?);
+    // A removal does not undo what the cloud had accepted before it.
+    let principal = match membership::get_device(transaction, id.device)? {
+        Some(record) => Some(record.get_principal()),
+        None => find_current_principal(transaction, id.device)?,
+    };
+    let removal_position = membership::find_removal_position(transaction, id.device)?.unwrap_or(Position::MAX);
+    let stored = transaction.get_versions(&id.build_key(SUCCESS_WRITES_PREFIX))?.versions;
+    let is_late = stored.iter().all(|live| live.device == id.device && live.position > Some(removal_position));
+    let (policy, principal) = (get_policy(transaction)?, principal.filter(|_| !is_late));
     let mut marked_keys = Vec::new();
     for write in writes {
         if let Some(principal) = &principal

@@ -13,6 +13,7 @@ mod unlisted;
 use serde::{Deserialize, Serialize};
 
 use self::records::build_device_key;
+pub(crate) use self::records::find_removal_position;
 pub use self::records::{
     DeviceRecord, Digest, HouseholdRecord, InviteRecord, get_device, get_household, list_devices,
     list_devices_and_sign_ins, list_devices_removed_after, list_invites, list_removed_devices, list_storeless_authors,

@@ -174,3 +174,11 @@ fn list_records<T: system::SystemValue>(
     let items = view.list_items(prefix, None, usize::MAX)?;
     items.iter().filter_map(|item| system::decode_item(item, merge).transpose()).collect()
 }
+
+/// Returns the position of the removal of `device`, which is the last write of its record.
+pub(crate) fn find_removal_position(view: &mut dyn ItemView, device: DeviceId) -> Result<Option<crate::Position>> {
+    if !get_device(view, device)?.is_some_and(|record| record.is_removed()) {
+        return Ok(None);
+    }
+    Ok(view.get_versions(&build_device_key(device))?.versions.iter().filter_map(|live| live.position).max())
+}

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::{Position, Result, Version, item::PreparedWrite, view::ItemView};
+use crate::{Position, Result, Version, item::PreparedWrite, knowledge::VersionVector, view::ItemView};
 
 /// Bounds the size of a record. The newest are kept, since a reader has most likely seen the others.
 const MAX_LISTED_REPLACEMENTS: usize = 64;
@@ -25,8 +25,10 @@ pub struct Replacements {
     /// The last write and their count, as in [`super::Commit::writes`].
     writes: Option<(Version, u32)>,
     listed: Vec<Replacement>,
-    /// No version that `listed` omits has a later position. One without a position counts as [`Position::MAX`].
+    /// The last position of a version that `listed` omits.
     pub omitted_position: Position,
+    /// Covers the omitted versions that had no position.
+    pub omitted_unpositioned: VersionVector,
 }
 
 impl Replacements {
@@ -46,9 +48,11 @@ impl Replacements {
         }
         let get_position = |replacement: &Replacement| replacement.position.unwrap_or(Position::MAX);
         listed.sort_by_key(|replacement| std::cmp::Reverse(get_position(replacement)));
-        let omitted_position = listed.get(MAX_LISTED_REPLACEMENTS).map_or(0, get_position);
-        listed.truncate(MAX_LISTED_REPLACEMENTS);
-        Ok(Self { writes: None, listed, omitted_position })
+        let omitted = listed.split_off(listed.len().min(MAX_LISTED_REPLACEMENTS));
+        let omitted_position = omitted.iter().filter_map(|replacement| replacement.position).fold(0, Position::max);
+        let unpositioned = omitted.iter().filter(|replacement| replacement.position.is_none());
+        let omitted_unpositioned = unpositioned.map(|replacement| replacement.version).collect();
+        Ok(Self { writes: None, listed, omitted_position, omitted_unpositioned })
     }
 
     pub(crate) fn for_versions(self, writes: Option<(Version, u32)>) -> Option<Box<Self>> {

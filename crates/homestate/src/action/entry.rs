@@ -299,6 +299,20 @@ impl Entry {
         self.save_content(transaction)
     }
 
+    /// Drops the writes and the `writes_on_success` whose key `is_erased` accepts.
+    pub fn remove_erased_writes(
+        &mut self,
+        transaction: &StoreTransaction<'_>,
+        is_erased: impl Fn(&str) -> bool,
+    ) -> Result<()> {
+        if !self.submission.iter_writes().any(|write| is_erased(&write.key)) {
+            return Ok(());
+        }
+        self.submission.writes.retain(|write| !is_erased(&write.key));
+        self.submission.extension.writes_on_success.retain(|write| !is_erased(&write.key));
+        self.save_content(transaction)
+    }
+
     /// Returns the id of its group while that is undecided.
     pub fn get_held_group_id(&self) -> Option<&str> {
         self.submission.get_group().filter(|_| self.is_held()).map(|group| group.group_id.as_str())

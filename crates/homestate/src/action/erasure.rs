@@ -35,6 +35,18 @@ fn refuse_erased_entries(step: &mut Step<'_, '_>, entries: &mut Vec<Entry>, eras
     Ok(())
 }
 
+/// The cloud has erased these writes of a gated commit whose effect has not ended, and its stored `writes_on_success`.
+fn clear_erased_writes(step: &mut Step<'_, '_>, entries: &mut [Entry], erasures: &Erasures) -> Result<()> {
+    for entry in entries {
+        let record =
+            homestate_core::contract::get_record(step.transaction, &entry.get_action_id(step.principal.device))?;
+        if let Some(record) = record.filter(|record| record.decided_at_ms.is_some()) {
+            entry.remove_erased_writes(step.transaction, |key| erasures.covers(key, record.position))?;
+        }
+    }
+    Ok(())
+}
+
 fn retain_submissions(step: &Step<'_, '_>, is_kept: &dyn Fn(&[u8]) -> bool) -> Result<()> {
     let retain = |guard: &dyn RollbackGuard| guard.retain_submissions(step.process.holder, is_kept);
     match step.holder.with_guard(step.transaction.get_store(), retain) {
@@ -48,6 +60,7 @@ impl Store {
     pub(crate) fn clear_erased_reads(&self, erasures: &Erasures) -> Result<()> {
         self.actions.lock().run_step(self, |step, entries| {
             refuse_erased_entries(step, entries, erasures)?;
+            clear_erased_writes(step, entries, erasures)?;
             mark_contested_actions(step, entries)?;
             step.watches.remove_erased(step.transaction, erasures)?;
             mark_contested_actions(step, entries)?;

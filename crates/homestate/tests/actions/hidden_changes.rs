@@ -105,3 +105,17 @@ fn scheduled_dependent_keeps_its_dependency_from_becoming_a_summary() {
         assert_committed(&get_logged_status(&mut world, "pay"));
     }
 }
+
+#[test]
+fn local_dependency_may_overwrite_any_number_of_unsent_values_that_the_reader_has_seen() {
+    let mut world = World::create();
+    let keys = Vec::from_iter((0..100).map(|index| format!("cart/{index}")));
+    keys.iter().for_each(|key| _ = world.get_store(LAPTOP).put(key, "open").unwrap());
+    let reads = vec![world.get_store(LAPTOP).list("cart/").unwrap().token];
+    let writes = keys.into_iter().map(|key| ActionWrite { key, value: Some("ordered".into()) }).collect();
+    assert_committed(&world.submit(LAPTOP, Action { reads: reads.clone(), writes, ..Action::new("order", "timer") }));
+    compact_replicas(&mut world);
+    assert_committed(
+        &world.submit(LAPTOP, Action { reads, depends_on: vec!["order".into()], ..Action::new("notify", "timer") }),
+    );
+}

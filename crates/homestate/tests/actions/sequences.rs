@@ -344,3 +344,43 @@ fn forbidden_success_write_that_the_cloud_applies_is_a_conflict() {
         assert_refused(&world.submit_and_sync(WATCH, Action::new("wire", "wire")), Reason::NoGrant);
     }
 }
+
+#[test]
+fn success_write_of_a_removed_device_is_a_conflict_only_if_it_arrived_after_the_removal() {
+    for is_relayed in [false, true] {
+        let mut world = World::create();
+        world.effect_outcome = Some(Outcome::Unknown);
+        let writes_on_success = build_writes("trip", "booked");
+        world.submit(PHONE, Action { executor: Executor::Device, writes_on_success, ..Action::new("flight", "timer") });
+        if is_relayed {
+            world.sync_peers(PHONE, LAPTOP)
+        } else {
+            world.sync(PHONE)
+        }
+        world.change_membership(homestate_core::membership::Request::RemoveDevice { device: get_device_id(PHONE) });
+        world.sync(LAPTOP);
+        world.get_store(LAPTOP).report_outcome("flight", Outcome::Succeeded.into()).unwrap();
+        world.sync(LAPTOP);
+        assert_eq!(get_values(&world, LAPTOP, "trip"), ["booked"]);
+        assert_eq!(world.get_store(LAPTOP).get("trip").unwrap().item.is_conflict(), is_relayed);
+    }
+}
+
+#[test]
+fn claim_does_not_bring_back_an_erased_success_write() {
+    use homestate_core::{erasure, request};
+    let mut world = World::create();
+    let not_before = Some(homestate::action::Timestamp(world.now_ms + 1000));
+    let writes_on_success = [build_writes("health/visit", "booked"), build_writes("calendar", "busy")].concat();
+    let action = Action { executor: Executor::Device, not_before, writes_on_success, ..Action::new("visit", "book") };
+    world.submit_and_sync(LAPTOP, action);
+    world.advance_time(1000);
+    assert_committed(&get_logged_status(&mut world, "visit"));
+    let erasure = request::Request::Erasure(erasure::Request::Erase { id: 1, prefix: "health/".into() });
+    while world.send_as_operator(erasure.clone()).unwrap() != request::Response::Erasure(erasure::Response::Erased) {}
+    world.get_store(LAPTOP).replace_effect_handler(None);
+    world.sync(LAPTOP);
+    world.restart_device(LAPTOP);
+    (0..2).for_each(|_| world.sync_all());
+    assert_eq!(["health/visit", "calendar"].map(|key| get_values(&world, PHONE, key).len()), [0, 1]);
+}

@@ -9,7 +9,7 @@
 **Fix:** It calls the gate's `find_write_violation`. A forbidden write supersedes nothing, and gets a delete marker if it
 would replace no value.
 
-**Siblings:** A removed submitter, and the rights of MCP. Neither has a test of its own. A later report of a relaxed rule
+**Siblings:** `removed-submitter-flags-success-writes`, and the rights of MCP, which have no test of their own. A later report of a relaxed rule
 after a restore does not remove this flag.
 
 **Test:** `forbidden_success_write_that_the_cloud_applies_is_a_conflict`.

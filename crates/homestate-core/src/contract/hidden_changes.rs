@@ -7,6 +7,7 @@ use rustc_hash::FxHashSet;
 use super::{ActionId, HoldIndex, Relations, WriteId, get_record, hold::get_content, relations::RELATIONS_PREFIX};
 use crate::{
     DeviceId, Knowledge, Position, Result, Version,
+    erasure::Erasures,
     model::replacements::Replacements,
     system::{self, get_repair_horizon},
     token::{MAX_CHANGED_KEYS, Read, ReadSet, Selector, SelectorMap, SelectorSet, translate_lost_cursor},
@@ -43,10 +44,11 @@ impl Reader {
     }
 
     /// Reports whether the exempt `write` has, directly or through other exempt ones, superseded a write that `read` had not
-    /// seen. Without evidence it has, unless the scan of the log would have found that write.
+    /// seen. Without evidence it has, unless the scan of the log would have found that write. `is_read_gone` says that `read`
+    /// is of a key, and that none of its versions is live.
     fn may_have_missed_write(
         &self,
-        read: &Read,
+        (read, is_read_gone): (&Read, bool),
         write: Version,
         evidence: &[Replacements],
         exempt: &FxHashSet<Version>,
@@ -61,6 +63,10 @@ impl Reader {
             let seen_position = if self.has_comparable_positions { self.knowledge.cursor.position } else { 0 };
             is_proven = all.omitted_position <= seen_position
                 && self.knowledge.unpositioned.contains_all(&all.omitted_unpositioned);
+            let mut replaced = replaced.peekable();
+            let is_complete = all.omitted_position == 0 && all.omitted_unpositioned.is_empty();
+            // The write found no version, so a delete whose tombstone is purged may have preceded it.
+            is_proven &= !(is_read_gone && is_complete && replaced.peek().is_none());
             for replaced in replaced {
                 if self.has_seen(read, replaced.version, replaced.position.filter(|_| self.has_comparable_positions)) {
                     continue;
@@ -114,13 +120,18 @@ pub(super) fn find_hidden_changes(
             [record.and_then(|record| record.details.replacements), receipt.and_then(|receipt| receipt.replacements)];
         evidence.extend(stored.into_iter().flatten().map(|replacements| *replacements));
     }
+    let erasures = if written_keys.is_empty() { Erasures::default() } else { Erasures::load_after(view, start)? };
     let (reads_by_selector, mut stale_keys) = (SelectorMap::new(checked_reads, Vec::push), Vec::new());
     for (key, versions) in written_keys {
         let item = view.get_versions(&key)?;
         let is_stale = item.versions.iter().filter(|live| versions.contains(&live.version)).any(|live| {
             reads_by_selector.iter_groups(&key).flatten().any(|(read, reader)| {
+                let is_read_gone = matches!(&read.selector, Selector::Key { versions, .. }
+                    if !item.versions.iter().any(|live| versions.contains(&live.version)));
+                let is_erased = is_read_gone && erasures.covers(&key, get_start(reader));
                 !reader.has_seen(read, live.version, live.position.filter(|_| reader.is_logged))
-                    && reader.may_have_missed_write(read, live.version, &evidence, &exempt)
+                    && (is_erased
+                        || reader.may_have_missed_write((read, is_read_gone), live.version, &evidence, &exempt))
             })
         });
         stale_keys.extend(is_stale.then_some(key));

@@ -92,8 +92,8 @@ pub use crate::model::{
     RepeatedTransaction, Report, Request, Response, Spend, StoredPolicy, Submission, SummaryPass, Timestamp,
     Transition, Verdict, WriteId, Writers, apply_transition, check_write_permission, get_kind_policy, get_lost_commit,
     get_policy, get_record, get_record_or_hold, get_record_position, has_lost_fingerprint, is_same_content,
-    list_actions, list_policies, list_unrefused_actions, record_lost_commits, resolve_action, validate_group_size,
-    write_record,
+    list_actions, list_policies, list_unrefused_actions, may_have_lost_commits, record_lost_commits, resolve_action,
+    validate_group_size, write_record,
 };
 pub use crate::model::{predecessors::MAX_PREDECESSORS, record::limit_read_positions};
 use crate::{

@@ -194,6 +194,11 @@ pub fn get_lost_commit(view: &mut dyn ItemView, id: &ActionId) -> Result<Option<
     commits.find_map(Result::transpose).transpose()
 }
 
+/// If this is false, [`get_lost_commit`] finds nothing.
+pub fn may_have_lost_commits(view: &mut dyn ItemView) -> Result<bool> {
+    view.may_have_items(LOST_PREFIX)
+}
+
 /// Reports whether the guard of `device` had `expected` at a restore of its store.
 pub fn has_lost_fingerprint(view: &mut dyn ItemView, device: DeviceId, expected: Fingerprint) -> Result<bool> {
     Ok(view.may_have_items(LOST_PREFIX)?

@@ -44,7 +44,10 @@ pub use self::{
     group::{ActionGroup, GroupMembership, GroupStatus, MAX_GROUP_ACTIONS, validate_group_size},
     json::{ActionWrite, JsonText},
     lifecycle::{Charge, Commit, Decision, Hold, Transition},
-    lost::{Fingerprint, get_lost_commit, has_lost_fingerprint, list_unrefused_actions, record_lost_commits},
+    lost::{
+        Fingerprint, get_lost_commit, has_lost_fingerprint, list_unrefused_actions, may_have_lost_commits,
+        record_lost_commits,
+    },
     messages::{Attempt, Event, GateReply, Request, Response},
     overwrites::{MAX_OVERWRITES, OVERWRITES_PREFIX, Overwrites},
     policy::{

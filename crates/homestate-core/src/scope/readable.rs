@@ -175,6 +175,17 @@ impl Scopes {
         Self::load(view)?.check_other_forms(view, id, is_known)
     }
 
+    /// Returns the stored forms that the request id of the stored `id` has in the other readable scopes and in the deleted
+    /// shared ones. That of a deleted private scope needs its key.
+    pub fn list_other_forms(view: &mut dyn ItemView, id: &ActionId) -> Result<Vec<ActionId>> {
+        let mut scopes = Self::load(view)?;
+        let Some(request_id) = scopes.decode_name(&id.request_id) else { return Ok(Vec::new()) };
+        let deleted = crate::erasure::list_deleted_scopes(view)?.into_iter();
+        scopes.0.extend(deleted.filter_map(|deleted| Some((String::new(), Scope::new(deleted.id, None)?))));
+        let forms = scopes.iter_forms(&request_id).filter(|form| *form != id.request_id);
+        Ok(forms.map(|form| ActionId::new(&form, id.device)).collect())
+    }
+
     /// As [`Self::check_unique_id`], at the authority. A signed-in `submitter` has other scopes than the cloud service.
     pub fn check_submitted_id(view: &mut dyn ItemView, id: &ActionId, submitter: &Principal) -> Result<()> {
         let records = list_scopes(view)?.into_iter().filter(|record| record.includes_principal(submitter)).collect();

@@ -66,7 +66,19 @@ pub(super) fn find_deleted_id(view: &mut dyn ItemView, id: &ActionId) -> Result<
     if erasure::get_horizon(view)? == 0 {
         return Ok(None);
     }
-    let Some(stored_id) = read_entry(view, &build_key(id)?)? else { return Ok(None) };
+    let Some(stored_id) = read_entry(view, &build_key(id)?)? else { return find_unindexed_id(view, id) };
     let Some(scope_id) = ScopeId::from_name(&stored_id.request_id) else { return Ok(None) };
     Ok(DeletedScope::load(view, scope_id)?.map(|_| stored_id))
+}
+
+/// The index lacks the actions of a scope that was deleted before 0.5.0. The form of a shared one needs no key.
+fn find_unindexed_id(view: &mut dyn ItemView, id: &ActionId) -> Result<Option<ActionId>> {
+    for scope in erasure::list_deleted_scopes(view)?.iter().filter_map(|deleted| Scope::new(deleted.id, None)) {
+        let Ok(form) = scope.encode_name("request_id", &id.request_id) else { break };
+        let stored_id = ActionId::new(&form, id.device);
+        if crate::model::get_record_or_hold(view, &stored_id)?.is_some() {
+            return Ok(Some(stored_id));
+        }
+    }
+    Ok(None)
 }

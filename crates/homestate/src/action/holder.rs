@@ -455,6 +455,20 @@ impl Holder {
         Ok(contract::get_lost_commit(transaction, id)?.or_else(|| Fingerprint::find(guarded, &id.request_id)))
     }
 
+    /// Fails if a lost commit has the request id of the stored `id` in another scope.
+    pub fn check_unique_id(&mut self, transaction: &mut StoreTransaction<'_>, id: &ActionId) -> Result<()> {
+        let has_unrecorded_commits =
+            self.is_restored || self.related_guards.read_commits(transaction.get_store())?.next().is_some();
+        if has_unrecorded_commits || contract::may_have_lost_commits(transaction)? {
+            for form in homestate_core::scope::Scopes::list_other_forms(transaction, id)? {
+                if self.find_lost_commit(transaction, &form)?.is_some() {
+                    return Err(id.build_content_error().into());
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Reports whether the lost commit `id` is the gate's, and no sync has shown yet that the cloud lacks its record.
     pub fn awaits_record(&mut self, transaction: &mut StoreTransaction<'_>, id: &ActionId) -> Result<bool> {
         let is_by_gate =

@@ -396,6 +396,7 @@ fn evaluate_action(step: &mut Step<'_, '_>, entries: &[Entry], action: &Action) 
         return Ok(Evaluation::LostRefusal(submission.into(), cause));
     }
     if lost_commit.is_none() {
+        step.holder.check_unique_id(step.transaction, &id)?;
         let mut lost_ids = Vec::new();
         for request_id in &submission.extension.relations.depends_on {
             let lost = step.holder.find_lost_commit(step.transaction, &ActionId::new(request_id, id.device))?;

@@ -119,3 +119,23 @@ fn local_dependency_may_overwrite_any_number_of_unsent_values_that_the_reader_ha
         &world.submit(LAPTOP, Action { reads, depends_on: vec!["order".into()], ..Action::new("notify", "timer") }),
     );
 }
+
+#[test]
+fn erasure_before_a_dependency_makes_the_key_read_stale() {
+    use homestate_core::{erasure, request};
+    for kind in ["timer", "book"] {
+        let mut world = World::create();
+        world.get_store(LAPTOP).put("trip/9", "planned").unwrap();
+        world.sync_all();
+        let reads = vec![world.get_store(LAPTOP).get("trip/9").unwrap().token];
+        let erasure = request::Request::Erasure(erasure::Request::Erase { id: 1, prefix: "trip/9".into() });
+        while world.send_as_operator(erasure.clone()).unwrap() != request::Response::Erasure(erasure::Response::Erased)
+        {
+        }
+        world.sync_all();
+        let dependency = Action { writes: build_writes("trip/9", "reserved"), ..Action::new("reserve", kind) };
+        assert_committed(&world.submit_and_sync(LAPTOP, dependency));
+        let dependent = Action { reads, depends_on: vec!["reserve".into()], ..Action::new("pay", kind) };
+        assert_refused(&world.submit_and_sync(LAPTOP, dependent), Reason::StaleRead);
+    }
+}

@@ -98,3 +98,22 @@ fn deletion_of_a_scope_indexes_the_request_ids_that_a_cloud_restore_has_lost() {
     create_scope(&mut world, &["cloud"]);
     assert!(submit_as_service(&mut world, action).unwrap_err().to_string().contains("of a deleted scope"));
 }
+
+#[test]
+fn request_id_of_a_lost_commit_is_taken_in_every_scope() {
+    let mut world = World::create();
+    create_scope(&mut world, &["cloud"]);
+    let (backup, action) = (world.take_backup(LAPTOP), build_scoped_action("order", "timer"));
+    assert_committed(&world.submit(LAPTOP, action.clone()));
+    world.reopen_device(LAPTOP, Some(&backup));
+    let assert_taken = |world: &World, action: Action| {
+        let error = world.get_store(LAPTOP).submit_action(action).unwrap_err().to_string();
+        assert!(error.contains("request_id \"order\" already names a request"), "{error}");
+    };
+    assert_taken(&world, Action::new("order", "timer"));
+    world.sync_all();
+    create_scope(&mut world, &["cloud"]);
+    assert_taken(&world, Action::new("order", "timer"));
+    assert_taken(&world, action);
+    assert_committed(&world.submit(LAPTOP, build_scoped_action("other", "timer")));
+}

@@ -67,7 +67,11 @@ impl ExecuteOnDevice for Erase {
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct DelegatedErase {
-    pub erase: Erase,
+    /// As in `erase`.
+    pub prefix: String,
+    /// By default the default scope.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub scope: Option<String>,
     /// Under these prefixes the erasure has the device's rights.
     #[serde(default)]
     pub allowed_prefixes: Vec<String>,
@@ -75,7 +79,8 @@ pub struct DelegatedErase {
 
 impl ExecuteOnDevice for DelegatedErase {
     async fn execute(self, backend: &LocalBackend) -> Result<Erased> {
-        self.erase.execute_with(backend, Some(Delegation::new(self.allowed_prefixes))).await
+        let erase = Erase { prefix: self.prefix, scope: self.scope, wait: false, timeout_s: None };
+        erase.execute_with(backend, Some(Delegation::new(self.allowed_prefixes))).await
     }
 }
 

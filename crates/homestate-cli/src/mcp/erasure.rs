@@ -1,7 +1,7 @@
 //! What the model may erase: nothing by default, because an erasure cannot be undone and takes keys that it has not read.
 
 use anyhow::{Result, ensure};
-use homestate_api::{DelegatedErase, Erase, Erased};
+use homestate_api::{DelegatedErase, Erased};
 use homestate_core::contract::GRANT_PREFIX;
 use schemars::JsonSchema;
 use serde::Deserialize;
@@ -42,8 +42,7 @@ pub async fn erase_prefix(
         "you may erase only under {erasable_prefixes:?}; ask the user to run `homestate erase`"
     );
     let allowed_prefixes = session.rights.list_overlapping_prefixes(&prefix);
-    let erase = Erase { prefix: prefix.clone(), scope: scope.clone(), wait: false, timeout_s: None };
-    let erased = target.call(DelegatedErase { erase, allowed_prefixes }).await?;
+    let erased = target.call(DelegatedErase { prefix: prefix.clone(), scope: scope.clone(), allowed_prefixes }).await?;
     session.reads.record_erasure(ScopedName { scope, text: prefix });
     Ok(erased)
 }

@@ -53,6 +53,17 @@ pub(super) struct ClockReading {
     pub requested_at: BootTime,
 }
 
+impl ClockReading {
+    /// Returns the time of the request by the device's wall clock, which also sets the birth times of files. That clock
+    /// shows `wall_time_ms` at `now`. After a reboot only the authority's clock remains as an estimate.
+    fn estimate_wall_time_ms(self, now: BootTime, wall_time_ms: i64) -> i64 {
+        match now.get_elapsed_ms(self.requested_at) {
+            Some(elapsed_ms) => wall_time_ms.saturating_sub_unsigned(elapsed_ms),
+            None => self.cloud_ms.saturating_add_unsigned(CLOCK_MARGIN_MS),
+        }
+    }
+}
+
 /// The stored part of [`Holder`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct HolderDocument {
@@ -76,14 +87,9 @@ impl HolderDocument {
         candidates.find_guard(store, self.id, self.sequence, self.estimate_sync_time_ms(store))
     }
 
-    /// Returns a wall time that the saved sync does not follow. After a reboot only the authority's clock shows it.
     fn estimate_sync_time_ms(&self, store: &Store) -> Option<i64> {
         let (reading, clock) = (self.clock_reading?, store.get_clock());
-        let elapsed_ms = clock.get_boot_time().get_elapsed_ms(reading.requested_at);
-        Some(match elapsed_ms {
-            Some(elapsed_ms) => clock.get_wall_time_ms().saturating_sub_unsigned(elapsed_ms).max(reading.cloud_ms),
-            None => reading.cloud_ms.saturating_add_unsigned(CLOCK_MARGIN_MS),
-        })
+        Some(reading.estimate_wall_time_ms(clock.get_boot_time(), clock.get_wall_time_ms()))
     }
 }
 
@@ -727,4 +733,17 @@ fn create_holder(
     }
     let location = candidates.create_guard(store, document.id, &guarded)?;
     Ok((document, location, guarded))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sync_time_within_one_boot_ignores_the_offset_of_the_cloud_clock() {
+        let [requested_at, now] = [1_000, 3_000].map(|uptime_ms| BootTime { boot_id: 1, uptime_ms });
+        for cloud_ms in [40_000, 100_000, 160_000] {
+            assert_eq!(ClockReading { cloud_ms, requested_at }.estimate_wall_time_ms(now, 102_000), 100_000);
+        }
+    }
 }

@@ -7,19 +7,19 @@ await a device that only a leaf knew of, so its idempotency key committed twice.
 
 **Cause.** A leaf's report had only its own writes, and its reload discarded the rest.
 
-**Fix.** The report also has the live writes of authors without a store. Device records take effect at once, so the hold and the other leaves
-wait for a revealed device. A value returns as a copy with the record of its original, unless another leaf has seen it superseded. A late
-report retires the copy.
+**Fix, in part.** The report also has the live device records. They take effect at once, so the hold and the other leaves wait for a revealed
+device. A leaf's own name returns too (K6).
+
+**Undone.** Commit 8bffc86b also returned the values of the cloud service and of signed-in members, as copies. That
+[brought back erased values](leaf-report-revives-erased-value.md), so they are lost again, as in 0.4.0.
 
 **Rejected.** The original versions: the gaps in the actor's sequences would make a late report's writes duplicates.
-
-**Siblings.** Signed-in members, deletes, a second leaf with a newer value, and a full replica that reports after an override. A leaf's own
-name returns too (K6).
 
 **Remains.** Each has a test that is expected to fail.
 
 | Case | Why |
 |---|---|
+| A put or a delete of the cloud service or of a signed-in member | See "Undone" |
 | No other store knows of the enrollment (K4) | Nothing that the cloud can reach shows that the device exists |
 | The write of a lost device (K126, seed 2700002641) | Its author may return with the rest of the transaction. The merge cannot tell such a write from a relayed one without a change of the report's format |
 | A leaf's delete whose tombstone was purged (seed 7321313) | The report lists the superseded version without its key, and cannot show that no successor exists |
@@ -28,4 +28,4 @@ A damaged leaf returns only its own writes. A removal that a leaf reports does n
 
 **Tests.** `restore_rules/leaves/received_writes.rs`.
 
-**Cost.** A report is larger. Of a transaction of the service, only the subscribed keys return.
+**Cost.** A report is larger by the device records.

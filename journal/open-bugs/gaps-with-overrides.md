@@ -26,7 +26,7 @@ These were made on 06cc3c67, and repeated with the fixes that they name and no o
 
 | Seeds | At fault | Cause |
 |---|---|---|
-| 7321017, 2700001185 | Product | [A leaf dropped what only it had](../bugs/leaf-drops-received-writes.md). Both pass with the fix, which changes their histories |
+| 7321017, 2700001185 | Product, **open** in part | [A leaf dropped what only it had](../bugs/leaf-drops-received-writes.md). Both passed with the fix, which changed their histories. Its part for the cloud service's values was undone |
 | 2700002641, 7321313 | Product, **open** | That page has their causes |
 | 2700002310 | Simulator | It looked for an answered removal in the archive after the gap |
 | 2700002621, 2700002693 | A limit | The gap destroyed the only log with a confirmed removal, and no later log has it, so no store reported it. The checker cannot express that |

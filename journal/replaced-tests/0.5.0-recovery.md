@@ -4,8 +4,8 @@
 |---|---|---|
 | `an_open_store_syncs_three_times_for_a_put_and_five_times_before_an_escrow_effect` | It expects exactly 5 syncs, where it was 4 | [The guard's directory is synced](../bugs/power-loss-hides-restore-in-place.md) |
 | `downgrade_guards` in `end_to_end/guard.rs` | It rewrites the file in place. No assertion changed | A new file now [counts as a copy](../bugs/copied-old-guard-spends-twice.md) |
-| `a_leaf_waits_out_the_hold_and_then_saves_again_the_writes_that_only_it_had`, `value_that_another_leaf_did_not_show_and_has_not_overwritten_returns` | Each expects the cloud service's value, where it expected its loss | [A leaf returns it](../bugs/leaf-drops-received-writes.md) |
-| The simulator's `find_originals` | It accepts a copy of a write of the cloud service that a gap has lost | The same. A copy of any other write is still rejected |
 | The simulator's `check_membership` | It also looks in the archive as it was before a gap | Seeds 2700002310 and 2700002621: the answer was on its way during the gap |
 | The checker's `check_refusal` | A commit that a restore lost counts for an earlier `over_budget` | Seed 3100004911. `commit_that_a_restore_lost_justifies_only_an_earlier_over_budget_refusal` bounds it |
 | The checker's `add_repair` | A reported write of an `escrow` action may be missing if the gate has lost that commit, as that of a `gated` one may | Seed 3100015297. `reported_write_of_an_escrow_action_may_be_missing_only_if_the_gate_has_lost_its_commit` bounds it |
+| `leaf_returns_the_lost_puts_and_deletes_of_the_cloud_service` | It is an expected failure, `known_issue_leaf_does_not_return_the_lost_puts_and_deletes_of_the_cloud_service` | [Its fix was undone](../bugs/leaf-report-revives-erased-value.md). The test is new in 0.5.0 |
+| `leaf_does_not_return_a_value_of_the_cloud_service_that_another_store_has_seen_replaced` | Weaker: if only leaves have the key, it may be absent. It no longer has the case of two leaves and no overwrite, and now has two leaves after an override | The same. An outdated value still fails it |

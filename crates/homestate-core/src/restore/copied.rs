@@ -1,4 +1,4 @@
-//! Writes that a repair or the merge of a leaf's report has copied, because they followed a lost one. Unlike the original of a
+//! Relayed writes that a repair has copied, because they followed a lost one. Unlike the original of a
 //! [skipped write](super::SkippedWrites), theirs may still reach the log under its own version.
 
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
@@ -9,7 +9,6 @@ use super::SkippedWrites;
 use crate::{
     ActorId, Result, Version,
     batch::Batch,
-    membership,
     system::{self, SystemKey},
     token::SelectorSet,
     view::{ItemView, Transaction},
@@ -65,20 +64,6 @@ pub fn find_copies(view: &mut dyn ItemView, batch: &Batch) -> Result<BTreeSet<(S
         }
     }
     Ok(copied)
-}
-
-/// As [`find_late_copies`], for every copy whose author has no store. A report passes such an original only if its store has
-/// seen that superseded.
-pub fn find_passed_copies(view: &mut dyn ItemView) -> Result<BTreeSet<(String, Version)>> {
-    let keys = Vec::from_iter(view.list_items(COPIED_PREFIX, None, usize::MAX)?.into_iter().map(|item| item.key));
-    let skipped = SkippedWrites::load(view)?;
-    let (authors, mut passed) = (membership::list_storeless_authors(view)?, BTreeSet::new());
-    for (key, copy) in find_late_copies(view, &keys, &skipped)? {
-        if view.get_item(&key)?.versions.iter().any(|live| live.version == copy && authors.contains(&live.device)) {
-            passed.insert((key, copy));
-        }
-    }
-    Ok(passed)
 }
 
 /// Returns the copies that the records among `system_keys` name, and whose originals reached `view` first. Each has its key.

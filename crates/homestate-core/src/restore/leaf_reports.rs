@@ -1,6 +1,6 @@
 //! What a leaf uploads to a cloud that has lost a part of its log.
 //!
-//! A leaf's report has only its own writes and those of authors without a store, so it is not causally closed, and two leaves' writes may depend on each other.
+//! A leaf's report has only its own writes and device records, so it is not causally closed, and two leaves' writes may depend on each other.
 //! The authority therefore *stages* the reports, and appends them in one merge once no awaited store is left to report.
 //! Until then each leaf shows its former log.
 //!
@@ -29,7 +29,7 @@ const MAX_PART_RAW_BYTES: usize = 8 << 10;
 /// Follows the `Staged` that answers a `Hello` with [`crate::leaf::LeafMode::Diverged`]. `Welcome` follows the last part.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum LeafReportPart {
-    /// The live writes after the fork, of authors without a store and then of the leaf, and then its pending writes. The
+    /// The live device records after the fork, then the leaf's own live writes after it, and then its pending writes. The
     /// sequences may have gaps.
     Writes(Batch),
     End(SupersededWrites),

@@ -27,7 +27,7 @@ pub use self::{
         find_next_deactivation_ms, list_active_devices, list_active_stores, read_activations,
     },
     archive::{ArchiveProgress, DEFAULT_STORE_IDLE_TIMEOUT_MS},
-    copied::{find_copies, find_late_copies, find_passed_copies, record_copy},
+    copied::{find_copies, find_late_copies, record_copy},
     incomplete::{list_incomplete_reports, record_incomplete_report},
     last_change::LastChange,
     leaf_reports::{

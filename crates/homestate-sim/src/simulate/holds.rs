@@ -52,8 +52,6 @@ pub struct Holds {
     pub received_decisions: BTreeSet<(u64, DecisionId)>,
     /// The writes that a gap has lost, and that no full replica held then.
     pub lost_versions: BTreeSet<Version>,
-    /// The writes of the cloud that a gap has lost, which a leaf may return as copies.
-    pub lost_service_writes: BTreeSet<Version>,
     /// The actions whose commit a gate has denied. Each must turn out to be waived.
     pub denied_commits: BTreeSet<ActionId>,
     /// The stores that have a lost position, each with the generation that lost it, until the hold ends.

@@ -138,7 +138,6 @@ impl Household {
                     if system::is_system_key(key) {
                         return Ok(());
                     }
-                    self.holds.lost_service_writes.extend((entry.header.device == DeviceId::CLOUD).then_some(version));
                     let value = (operation == batch::Operation::Put).then(|| hash_value(&value.to_vec().into()));
                     if is_held {
                         let (key, version) = (key.to_owned(), convert_version(version));

@@ -234,14 +234,12 @@ impl LoggedWrites {
         self.current.iter().chain(&self.missing).any(|other| *other.0 != version && other.1 == content)
     }
 
-    /// Returns the original of each copy that may exist: of a skipped write, or of one of `copyable_writes` or
-    /// `lost_service_writes`.
+    /// Returns the original of each copy that may exist: of a skipped write, or of one of `copyable_writes`.
     fn find_originals(
         &self,
         copyable_writes: &BTreeMap<Identity, Version>,
-        lost_service_writes: &BTreeSet<Version>,
     ) -> BTreeMap<history::Version, history::Version> {
-        let originals = self.skipped.iter().chain(copyable_writes.values()).chain(lost_service_writes);
+        let originals = self.skipped.iter().chain(copyable_writes.values());
         let unchanged = originals.map(|&original| (get_copy_version(original), original));
         let relinked = self.copies.iter().filter_map(|(&copy, identity)| {
             Some((copy, *copyable_writes.get(identity).filter(|original| **original != copy)?))
@@ -266,8 +264,7 @@ impl Household {
     /// Tells the history which writes the log has, and which each copy stands for. Its checker rejects any other copy.
     pub(super) fn record_copies(&mut self, cloud: &Cloud) -> Result<()> {
         let logged = LoggedWrites::read(cloud, self.id)?;
-        self.history.original_versions =
-            logged.find_originals(&self.damaged_writes.list_copyable(cloud, self.id), &self.holds.lost_service_writes);
+        self.history.original_versions = logged.find_originals(&self.damaged_writes.list_copyable(cloud, self.id));
         self.history.logged_versions = BTreeSet::from_iter(logged.current.keys().copied().map(convert_version));
         for (version, restore_ns) in self.list_unreported_purges(cloud)? {
             let (original_versions, rewritten_versions) =
@@ -350,7 +347,7 @@ mod tests {
         let (mut recorded, replica, value) = (History::new(None), history::Replica::Device(0), Some(1));
         let logged =
             LoggedWrites { skipped: is_skipped.then_some(ORIGINAL).into_iter().collect(), ..Default::default() };
-        recorded.original_versions = logged.find_originals(&BTreeMap::new(), &BTreeSet::new());
+        recorded.original_versions = logged.find_originals(&BTreeMap::new());
         let write =
             history::Write { key: "note".into(), value, version: Some(convert_version(ORIGINAL)), replaces: None };
         let outcome = history::WriteOutcome::Saved;
@@ -367,7 +364,7 @@ mod tests {
         let is_excused = |reported: Version| {
             let (mut recorded, replica) = (History::new(None), history::Replica::Device(0));
             let logged = LoggedWrites { skipped: [ORIGINAL, other].into(), ..Default::default() };
-            recorded.original_versions = logged.find_originals(&BTreeMap::new(), &BTreeSet::new());
+            recorded.original_versions = logged.find_originals(&BTreeMap::new());
             recorded.rewritten_versions = [(convert_version(rewritten), convert_version(ORIGINAL))].into();
             let version = Some(convert_version(ORIGINAL));
             let writes = vec![history::Write { key: "note".into(), value: Some(1), version, replaces: None }];
@@ -410,8 +407,7 @@ mod tests {
         logged.read_log(&logs, household).unwrap();
 
         let (mut recorded, replica) = (History::new(None), history::Replica::Device(0));
-        recorded.original_versions =
-            logged.find_originals(&[((build_content(&original, b"1"), 0), ORIGINAL)].into(), &BTreeSet::new());
+        recorded.original_versions = logged.find_originals(&[((build_content(&original, b"1"), 0), ORIGINAL)].into());
         let overwrite = Version { sequence: 2, ..ORIGINAL };
         for (version, value) in [(ORIGINAL, Some(1)), (overwrite, Some(2))] {
             if version == overwrite && is_writer_removed {

@@ -7,15 +7,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use homestate_core::{
     ActorId, DeviceId, Error, Principal, Result, Version,
-    batch::{Batch, BatchBuilder, Operation, WriteHeader},
+    batch::{Batch, BatchBuilder, WriteHeader},
     contract,
-    erasure::ErasedWrites,
     item::LiveVersion,
     knowledge::VersionVector,
     membership,
-    restore::{
-        SkippedWrites, StagedWritesRequest, get_copy_version, has_predecessors, list_leaf_blockers, record_copy,
-    },
+    restore::{SkippedWrites, StagedWritesRequest, get_copy_version, has_predecessors, list_leaf_blockers},
     sync::get_seen,
     system::{self, is_system_key},
     view::ItemView,
@@ -73,50 +70,22 @@ impl LeafMerge {
         Ok(Some(Self { reports, requests, limit, steps, predecessors: FxHashSet::default() }))
     }
 
-    /// Reports whether a leaf has seen the write `header` superseded.
-    fn is_superseded(&self, header: &WriteHeader<'_>) -> bool {
-        self.reports.iter().any(|(report, listed)| {
-            report.superseded.prefixes.covers(header.key)
-                && listed.get(&header.version.actor).is_some_and(|set| set.contains(header.version.sequence))
-        })
-    }
-
     /// Returns the writes of `batch` that the log lacks, and copies of those that a damaged store's report has skipped.
-    /// A value of an author without a store is copied too, and added to `copied_versions`.
     fn select_writes(
         &mut self,
         overlay: &mut Overlay<'_>,
         pass: Pass,
         leaf: DeviceId,
         batch: &Batch,
-        copied_versions: &mut Vec<Version>,
     ) -> Result<Option<Batch>> {
         let (mut seen, skipped) =
             (get_seen(overlay, &batch.versions.iter_last_versions().collect())?, SkippedWrites::load(overlay)?);
         let mut selected = BatchBuilder::default();
-        let (storeless_authors, erased_writes) =
-            (membership::list_storeless_authors(overlay)?, ErasedWrites::load(overlay, None)?);
         batch.visit_writes(|entry, value| {
             let (header @ WriteHeader { version, .. }, is_own) = (&entry.header, entry.header.device == leaf);
             if is_own != (pass == Pass::OwnWrites) || self.limit.as_ref().is_some_and(|limit| !limit.contains(*version))
             {
                 return Ok(());
-            }
-            if storeless_authors.contains(&header.device) && !is_system_key(header.key) {
-                // The log lacks the actor's other writes, which a late report may still bring under their own versions.
-                let copy = get_copy_version(*version);
-                let is_missing = !seen.contains(*version) && overlay.get_highest_sequence(copy.actor)? == 0;
-                if self.is_superseded(header) || erased_writes.contains(header.key, *version, None) {
-                    return Ok(());
-                } else if is_missing && !has_predecessors(overlay, &seen, header)? {
-                    // Before the last report, another leaf may yet list it as superseded.
-                    if self.limit.is_none() && header.operation != Operation::Retire {
-                        self.predecessors.extend(header.supersedes.iter().copied());
-                        selected.push(&WriteHeader { version: copy, ..header.clone() }, value);
-                        copied_versions.push(*version);
-                    }
-                    return Ok(());
-                }
             }
             // Another device's write is left to that device if the log lacks a predecessor.
             if !is_own && !seen.contains(*version) && !has_predecessors(overlay, &seen, header)? {
@@ -193,20 +162,12 @@ impl Evaluator<'_> {
             };
             let report = &merge.reports[index].0;
             let (principal, batch) = (report.principal.clone(), report.read_batch(&mut self.overlay, batch_index)?);
-            let mut copied_versions = Vec::new();
             if pass == Pass::Retirements {
                 merge.retire_superseded(&mut self.overlay, principal.device, &batch)?;
-            } else if let Some(batch) =
-                merge.select_writes(&mut self.overlay, pass, principal.device, &batch, &mut copied_versions)?
+            } else if let Some(batch) = merge.select_writes(&mut self.overlay, pass, principal.device, &batch)?
+                && !self.append_staged_writes(&principal, batch)?
             {
-                if !self.append_staged_writes(&principal, batch)? {
-                    break;
-                }
-                self.overlay.run_transaction(DeviceId::CLOUD, |overlay| {
-                    copied_versions
-                        .iter()
-                        .try_for_each(|&original| record_copy(overlay, original, get_copy_version(original)))
-                })?;
+                break;
             }
             merge.steps.pop_front();
         }

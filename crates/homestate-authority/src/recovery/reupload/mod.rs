@@ -30,7 +30,7 @@ use homestate_core::{
     DeviceId, Error, Position, Principal, Result, Role, Version,
     batch::Batch,
     contract, membership,
-    restore::{FormerKnowledge, Input, Reuploads, find_passed_copies},
+    restore::{FormerKnowledge, Input, Reuploads},
     system::{self, PURGE_HORIZON_KEY, REPAIR_HORIZON_KEY, REUPLOAD_KEY},
 };
 use serde::{Deserialize, Serialize};
@@ -168,8 +168,6 @@ impl Evaluator<'_> {
         }
         let removed_devices = membership::list_devices_removed_after(&mut self.overlay, reupload.start_position)?;
         self.overlay.run_transaction(DeviceId::CLOUD, |overlay| {
-            let passed_copies = find_passed_copies(overlay)?;
-            ingest::retire_live_versions(overlay, passed_copies)?;
             if reupload.batch_count > 0 {
                 Reuploads::record_range(overlay, reupload.start_position, reupload.fork)?;
                 later_settings::rewrite_later_settings(overlay, restore_position + 1..=reupload.start_position)?;

@@ -50,7 +50,7 @@ impl FormerWrite {
 /// Returns the report of a leaf, or nothing unless the cloud has lost its cursor.
 pub fn build_report(transaction: &mut StoreTransaction<'_>, max_batch_raw_bytes: usize) -> Result<Vec<LeafReportPart>> {
     let Some(state @ LeafState { fork: Some(fork), .. }) = LeafState::load(transaction)? else { return Ok(Vec::new()) };
-    let FormerWrites { received_writes, mut writes, seen, live_versions, .. } =
+    let FormerWrites { device_records, mut writes, seen, live_versions, .. } =
         FormerWrites::read(transaction, &state, fork)?;
     let superseded = if transaction.state.is_repairing {
         // The repair may have downloaded a part of the lost log.
@@ -61,7 +61,7 @@ pub fn build_report(transaction: &mut StoreTransaction<'_>, max_batch_raw_bytes:
         SupersededWrites::new(fork, state.active, &seen, live_versions)
     };
     let mut report = LeafReportBuilder::new(fork, max_batch_raw_bytes);
-    for FormerWrite { key, header, value } in received_writes.into_iter().chain(writes) {
+    for FormerWrite { key, header, value } in device_records.into_iter().chain(writes) {
         report.add_write(&WriteHeader { key: &key, ..header }, &value);
     }
     Ok(report.finish(superseded))
@@ -69,8 +69,8 @@ pub fn build_report(transaction: &mut StoreTransaction<'_>, max_batch_raw_bytes:
 
 pub struct FormerWrites {
     rewind: Rewind,
-    /// The live values and device records after the fork whose authors have no store, and so report nothing.
-    received_writes: Vec<FormerWrite>,
+    /// The live device records after the fork whose authors have no store, and so report nothing.
+    device_records: Vec<FormerWrite>,
     /// The leaf's own live writes after the fork, and then all that were pending.
     writes: Vec<FormerWrite>,
     /// The leaf's decided actions whose records followed the fork.
@@ -84,7 +84,7 @@ impl FormerWrites {
     fn read(transaction: &mut StoreTransaction<'_>, state: &LeafState, fork: Position) -> Result<Self> {
         let (device, live_positions) = (transaction.store.get_principal().device, transaction.get_live_positions()?);
         let (mut writes, mut action_ids, mut after) = (Vec::<FormerWrite>::new(), Vec::new(), fork);
-        let (storeless_authors, mut received_writes) = (membership::list_storeless_authors(transaction)?, Vec::new());
+        let (storeless_authors, mut device_records) = (membership::list_storeless_authors(transaction)?, Vec::new());
         while let Some(stored) = records::read_next_record(transaction.connection, after)? {
             after = stored.record.positions.get_last();
             stored.visit_writes(|position, header, value| {
@@ -93,10 +93,10 @@ impl FormerWrites {
                     action_ids.extend(ActionId::parse_key(header.key));
                     if storeless_authors.contains(&header.device)
                         && header.operation != Operation::Retire
-                        && (!system::is_system_key(header.key) || header.key.starts_with(DeviceRecord::KEY_PREFIX))
+                        && header.key.starts_with(DeviceRecord::KEY_PREFIX)
                     {
                         let header = WriteHeader { ends_transaction: true, ..header.clone() };
-                        received_writes.push(FormerWrite::new(&header, value));
+                        device_records.push(FormerWrite::new(&header, value));
                     }
                 }
                 writes.last_mut().into_iter().for_each(|last| last.header.ends_transaction |= header.ends_transaction);
@@ -128,7 +128,7 @@ impl FormerWrites {
         };
         let (rewind, mut seen) = (Rewind { fork, versions: list_versions(fork)? }, list_versions(0)?);
         seen.extend(transaction.state.unpositioned.iter());
-        Ok(Self { rewind, received_writes, writes, decisions, seen, live_versions, state: state.clone() })
+        Ok(Self { rewind, device_records, writes, decisions, seen, live_versions, state: state.clone() })
     }
 
     /// Removes the pending writes and the actor table, which belong to the log that the cloud lost after `fork`.

@@ -83,7 +83,9 @@ async fn sign_in_member(
     let resolve = node.read_household(household, |log| {
         let principal = resolve_principal(log, &member, role)?;
         check_issue_time(log, &principal, iat.map(|issued_at_s| (issued_at_s * 1000.0) as i64))?;
-        Ok((check_principal(log, &principal)?.is_some(), principal))
+        // A read records a demotion, for the member's held actions. It records no promotion, which an old token would repeat.
+        let record = check_principal(log, &principal)?.filter(|record| record.role == role || role == Role::Owner);
+        Ok((record.is_some(), principal))
     });
     let (is_recorded, principal) = resolve.await?;
     if !is_recorded {

@@ -70,9 +70,7 @@ use self::{
     session::{Phase, Session},
 };
 pub use self::{
-    overlay::DEFAULT_MAX_ROUND_BYTES,
-    quota_enforcer::{EXISTING_HOUSEHOLDS_ALLOWANCE_BYTES, SYSTEM_ALLOWANCE_BYTES},
-    recovery::begin_generation,
+    overlay::DEFAULT_MAX_ROUND_BYTES, quota_enforcer::SYSTEM_ALLOWANCE_BYTES, recovery::begin_generation,
     summary_scheduler::DEFAULT_SUMMARY_AGE_MS,
 };
 

@@ -19,8 +19,6 @@ use super::{Authority, overlay::Overlay, round::Evaluator};
 
 /// The last part of a household's disk allowance, which only deletes and system items may use.
 pub const SYSTEM_ALLOWANCE_BYTES: u64 = 1 << 20;
-/// The allowance of a shard that has the bytes for any write, but no room for the files of another household.
-pub const EXISTING_HOUSEHOLDS_ALLOWANCE_BYTES: u64 = 1 << 60;
 const DISK_CAUSE: &str = "the cloud is short of disk space";
 
 /// What the rounds may add.
@@ -182,7 +180,7 @@ impl QuotaEnforcer {
             Restriction::Puts(limit) => limit,
             Restriction::NewAction => Limit::SavedPut,
             Restriction::NewHousehold => match self.disk_allowance_bytes {
-                Some(..=SYSTEM_ALLOWANCE_BYTES | EXISTING_HOUSEHOLDS_ALLOWANCE_BYTES..) => {
+                Some(..=SYSTEM_ALLOWANCE_BYTES) => {
                     return Err(Error::QuotaExceeded(format!(
                         "{DISK_CAUSE} or inodes, so the household was not created"
                     )));

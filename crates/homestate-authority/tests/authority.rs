@@ -568,7 +568,7 @@ fn repeated_erasure_keeps_a_concurrent_put_also_after_a_leader_change() {
 
 #[test]
 fn no_household_is_created_without_disk_space_or_inodes_and_a_retry_is_answered() {
-    use homestate_authority::{EXISTING_HOUSEHOLDS_ALLOWANCE_BYTES, SYSTEM_ALLOWANCE_BYTES};
+    use homestate_authority::SYSTEM_ALLOWANCE_BYTES;
     let mut cloud = Cloud { authority: Authority::new(EpochId(77)), log: MemoryLog::default() };
     cloud.authority.open_session(OPERATOR, Principal::for_cloud(Role::Owner));
     let mut create_household = |shard_allowance_bytes: u64| {
@@ -584,6 +584,5 @@ fn no_household_is_created_without_disk_space_or_inodes_and_a_retry_is_answered(
             reply => panic!("{reply:?}"),
         }
     };
-    let allowances = [0, EXISTING_HOUSEHOLDS_ALLOWANCE_BYTES, 1000, 0, EXISTING_HOUSEHOLDS_ALLOWANCE_BYTES];
-    assert_eq!(allowances.map(&mut create_household), [false, false, true, true, true]);
+    assert_eq!([0, 1000, 0].map(&mut create_household), [false, true, true]);
 }

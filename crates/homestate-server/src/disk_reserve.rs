@@ -17,7 +17,7 @@ use std::{
     time::Duration,
 };
 
-use homestate_authority::{EXISTING_HOUSEHOLDS_ALLOWANCE_BYTES, SYSTEM_ALLOWANCE_BYTES};
+use homestate_authority::SYSTEM_ALLOWANCE_BYTES;
 use homestate_consensus::ShardId;
 use homestate_core::{HouseholdId, record::Append, system::SystemKey};
 use homestate_storage::{FreeInodes, FreeSpace};
@@ -40,6 +40,8 @@ const MAX_POLL_INTERVAL_MS: u64 = 1000;
 pub struct DiskReserve {
     /// False while `state` is empty, so that a round takes no lock.
     is_short: AtomicBool,
+    /// Indexing every household could reach the reserve of inodes, so the shards that this node leads take no further one.
+    lacks_inodes: AtomicBool,
     state: Mutex<State>,
     erasure_step_applied: Notify,
 }
@@ -108,6 +110,10 @@ impl DiskReserve {
         std::mem::take(&mut self.state.lock().erasing_households)
     }
 
+    pub(crate) fn lacks_inodes(&self) -> bool {
+        self.lacks_inodes.load(Relaxed)
+    }
+
     pub(crate) fn get_own_allowance(&self) -> Option<u64> {
         self.state.lock().own_allowance_bytes
     }
@@ -137,15 +143,13 @@ fn compute_allowance(free_bytes: u64, reserve_bytes: u64) -> Option<u64> {
 /// Returns the node's allowance, and [`FreeSpace::usable_bytes`].
 fn compute_limits(space: FreeSpace, inodes: Option<FreeInodes>) -> (Option<u64>, u64) {
     let FreeSpace { mut free_bytes, reserve_bytes, mut usable_bytes } = space;
-    let short_inodes = inodes.filter(|inodes| inodes.uncommitted_count < inodes.reserve_count);
-    if let Some(FreeInodes { free_count, reserve_count, .. }) = short_inodes
+    if let Some(FreeInodes { free_count, reserve_count, .. }) = inodes
         && free_count < reserve_count
     {
         free_bytes = free_bytes.min(reserve_bytes / reserve_count * free_count);
         usable_bytes = usable_bytes.min(free_bytes.saturating_sub(reserve_bytes / 4));
     }
-    let creation_limit = short_inodes.map(|_| EXISTING_HOUSEHOLDS_ALLOWANCE_BYTES);
-    (compute_allowance(free_bytes, reserve_bytes).or(creation_limit), usable_bytes)
+    (compute_allowance(free_bytes, reserve_bytes), usable_bytes)
 }
 
 /// Follows the free space of the data directory on a thread of its own, because a file system may answer slowly.
@@ -167,6 +171,10 @@ fn update_own_allowance(node: &Node) -> homestate_storage::Result<u64> {
     let (space, inodes) = (node.storage.read_free_space()?, node.storage.read_free_inodes()?);
     let (FreeSpace { free_bytes, reserve_bytes, .. }, (allowance_bytes, usable_bytes)) =
         (space, compute_limits(space, inodes));
+    let lacks_inodes = inodes.is_some_and(|inodes| inodes.uncommitted_count < inodes.reserve_count);
+    if !node.disk_reserve.lacks_inodes.swap(lacks_inodes, Relaxed) && lacks_inodes {
+        tracing::warn!(?inodes, "inodes are short; new households are refused");
+    }
     match (node.disk_reserve.get_own_allowance(), allowance_bytes) {
         (None, Some(_)) => {
             tracing::warn!(free_bytes, reserve_bytes, ?inodes, "disk space is short; households' growth is limited")
@@ -187,14 +195,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_shortage_of_inodes_stops_creations_first_and_then_counts_as_one_of_bytes() {
+    fn a_shortage_of_inodes_counts_as_one_of_bytes_only_below_their_reserve() {
         let space = FreeSpace { free_bytes: 1000, reserve_bytes: 160, usable_bytes: 960 };
         let compute_inode_limits = |(free_count, uncommitted_count)| {
             compute_limits(space, Some(FreeInodes { free_count, uncommitted_count, reserve_count: 16 }))
         };
         assert_eq!(
             [(40, 16), (40, 15), (12, 0), (8, 0), (4, 0)].map(compute_inode_limits),
-            [(None, 960), (Some(EXISTING_HOUSEHOLDS_ALLOWANCE_BYTES), 960), (Some(5), 80), (Some(0), 40), (Some(0), 0)]
+            [(None, 960), (None, 960), (Some(5), 80), (Some(0), 40), (Some(0), 0)]
         );
     }
 

@@ -171,7 +171,7 @@ pub(crate) async fn serve_metrics(State(node): State<Arc<Node>>) -> NodeResult<i
         (
             "disk_short",
             "1 while the free disk space or inodes are below their reserve",
-            node.disk_reserve.get_own_allowance().is_some().into(),
+            (node.disk_reserve.get_own_allowance().is_some() || node.disk_reserve.lacks_inodes()).into(),
         ),
         ("storage_buffered_bytes", "Applied and not yet written", node.storage.get_buffered_bytes() as u64),
         ("storage_cache_bytes", "Memory of the read caches", node.storage.get_cache_bytes() as u64),

@@ -87,6 +87,9 @@ impl HostIo for NodeIo<'_> {
     }
 
     fn get_disk_allowance(&self) -> Option<u64> {
+        if self.node.disk_reserve.lacks_inodes() && self.node.storage.get_household(self.household).is_none() {
+            return Some(0);
+        }
         self.node.disk_reserve.get_household_allowance(self.household)
     }
 

@@ -1,3 +1,4 @@
+# Needs 1 core for 330 s.
 """After 300 s a running Python handler is `unknown`, and neither `close` nor the exit waits for it. Needs
 HOMESTATE_PYTHON."""
 

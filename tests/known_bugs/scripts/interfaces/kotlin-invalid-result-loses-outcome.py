@@ -1,5 +1,5 @@
 # Known issue, rank 3: A Kotlin handler's outcome becomes `unknown` if its result has a lone surrogate.
-# Needs 4 cores for 90 s.
+# Needs 4 cores for 60 s.
 """A Kotlin handler's `FAILED` becomes `unknown`, and stays charged, if its result ends inside a surrogate pair.
 
 It needs HOMESTATE_FFI_LIBRARY (libhomestate_ffi.so), HOMESTATE_SOURCE (its checkout), and on PATH uniffi-bindgen,

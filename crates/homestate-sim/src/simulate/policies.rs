@@ -42,18 +42,21 @@ struct SavedWrite {
 }
 
 impl SavedWrite {
-    /// Reports whether a replaced cluster has stored the write unflagged in `replaced` while its own policy allowed it,
+    /// Returns the name of an event if a replaced cluster has stored the write unflagged in `replaced` while its own policy allowed it,
     /// or while it lacked the author's enrollment, and a store has downloaded it from there. Only then may it stay unflagged.
-    fn was_accepted_by(&self, replaced: &ReferenceLog) -> Result<bool> {
+    fn find_acceptance(&self, replaced: &ReferenceLog) -> Result<Option<&'static str>> {
         let item = replaced.log.iter_items().find(|item| item.key == self.key && !item.is_conflict());
-        let Some(live) = item.as_ref().and_then(|item| item.versions.first()) else { return Ok(false) };
+        let Some(live) = item.as_ref().and_then(|item| item.versions.first()) else { return Ok(None) };
         let Some(position) = live.position.filter(|position| self.downloaded_positions.contains(position)) else {
-            return Ok(false);
+            return Ok(None);
         };
         let log = &mut replaced.replay_before(position)?;
+        if contract::get_policy(log)?.writers.len() <= self.prefix_index {
+            return Ok(Some("policy.accepted_under_old_policy"));
+        }
         // See journal/open-bugs/unknown-author-escapes-writers.md.
         let is_author_unknown = live.device != DeviceId::CLOUD && membership::get_device(log, live.device)?.is_none();
-        Ok(is_author_unknown || contract::get_policy(log)?.writers.len() <= self.prefix_index)
+        Ok(is_author_unknown.then_some("policy.accepted_from_unknown_author"))
     }
 }
 
@@ -153,13 +156,13 @@ impl Household {
         Ok(())
     }
 
-    fn was_accepted_by_old_cluster(&self, cloud: &Cloud, write: &SavedWrite) -> Result<bool> {
+    fn find_old_acceptance(&self, cloud: &Cloud, write: &SavedWrite) -> Result<Option<&'static str>> {
         for logs in cloud.lost_logs.values() {
-            if write.was_accepted_by(&logs.replaced.households[&self.id])? {
-                return Ok(true);
+            if let Some(event_name) = write.find_acceptance(&logs.replaced.households[&self.id])? {
+                return Ok(Some(event_name));
             }
         }
-        Ok(false)
+        Ok(None)
     }
 
     pub(super) fn check_protected_writes(&mut self, cloud: &mut Cloud) -> Result<()> {
@@ -177,8 +180,11 @@ impl Household {
             }
             let (is_flagged, event_name) = match write.expectation {
                 Expectation::Accepted if !may_purge => (false, "checked.accepted_write_count"),
-                Expectation::Flagged if self.was_accepted_by_old_cluster(cloud, write)? => continue,
-                Expectation::Flagged => (true, "checked.forbidden_write_count"),
+                Expectation::Flagged => match self.find_old_acceptance(cloud, write)? {
+                    Some(_) if item.is_conflict() => continue,
+                    Some(event_name) => (false, event_name),
+                    None => (true, "checked.forbidden_write_count"),
+                },
                 _ => continue,
             };
             ensure!(item.is_conflict() == is_flagged, "{write:?} ends as {item:?}");
@@ -216,7 +222,7 @@ mod tests {
                 has_old_cluster: true,
                 downloaded_positions: is_downloaded.then_some(position).into_iter().collect(),
             };
-            write.was_accepted_by(&replaced).unwrap()
+            write.find_acceptance(&replaced).unwrap().is_some()
         };
         assert_eq!([is_excused(false, true), is_excused(true, true), is_excused(false, false)], [true, false, false]);
     }

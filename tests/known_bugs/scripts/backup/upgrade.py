@@ -1,7 +1,7 @@
 """Stops a cluster of each earlier release, upgrades and starts it, and then upgrades its device.
 
 Until its upgrade the device works offline, and is refused if the protocol has changed. Afterwards its writes and its
-held action arrive, and the earlier program refuses a store whose format has changed.
+held action arrive, and the earlier program reads the store, or refuses it if its format has changed.
 Needs the programs of `RELEASE_VARIABLES`.
 """
 
@@ -68,8 +68,11 @@ def check_upgrade(root: Path, release: str, released_binary: str) -> None:
     wait_until(lambda: laptop.run("action", "status", "held")["state"] == "committed", TIMEOUT_S, "the commit")
     phone.run("sync")
     check_equal(phone.get_values("offline"), [release], "the write after the upgrade")
-    if store_version != STORE_VERSION:
-        laptop.binary = released_binary
+    laptop.binary = released_binary
+    if store_version == STORE_VERSION:
+        check_equal(laptop.get_values("offline"), [release], f"{release} on the upgraded store")
+        check_equal(laptop.run("action", "status", "held")["state"], "committed", f"the action for {release}")
+    else:
         check_refusal(laptop.try_run("get", "offline"), "format", f"{release} on the upgraded store")
     cluster.stop_nodes()
 

@@ -1,5 +1,4 @@
 # Known issue, rank 3: One shard that is cut off during `move-archive` stops the service's writes in every shard.
-# Not strict: it depends on timing.
 # Needs 3 cores for 90 s.
 """Nodes 4 and 5, which have the quorum of shard 1, are cut off from the others when `move-archive` closes the old
 location.

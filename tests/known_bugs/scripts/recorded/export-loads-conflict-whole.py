@@ -1,5 +1,4 @@
 # Known issue, rank 2: An export takes 3.6 times a conflict's size in a node's memory.
-# Not strict: its memory use depends on timing.
 # Needs 3 cores for 30 s.
 """The cloud service writes one key 300 times with one token, which leaves a conflict of 300 MB, within the default
 quota. `household export` must not raise a node's memory by more than twice its budget of 256 MiB for responses.

@@ -1,5 +1,4 @@
 # Known issue, rank 2: Slow uploads take memory without a bound.
-# Not strict: its memory use depends on timing.
 # Needs 6 cores for 30 s.
 """Sixty connected devices each import 7 MB, and their links slow down just before the end of the upload. The node's
 memory must stay within `admission.max_bulk_bytes`, here 32 MiB, and a margin of 100 MiB.

@@ -1,5 +1,4 @@
 # Known issue, rank 1: A slow device clock hides a copied guard of 0.3.0.
-# Not strict: it depends on timing.
 """The clock of a device of 0.3.0 is a minute behind the cloud's. The device syncs, and its home directory is
 migrated with `cp -r`. Both stores are upgraded, and each spends the share offline. The total must not exceed the
 escrow. Needs HOMESTATE_0_3_0 and libfaketime.

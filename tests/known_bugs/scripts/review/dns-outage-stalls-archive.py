@@ -1,5 +1,4 @@
 # Known issue, rank 2: A DNS outage with pending webhooks fails every service write.
-# Not strict: it depends on timing.
 # Needs 4 cores for 60 s.
 """The name server stops answering while 400 households each have two webhooks pending for one target.
 

@@ -1,5 +1,4 @@
 # Known issue, rank 3: An evicted background device does not return after the retry delay.
-# Not strict: it depends on timing.
 # Needs 1 core for 90 s.
 """A node at `admission.max_connection_count` evicts the idle connection of a `--low-power` daemon, and then has room
 again. The device must return after about five times `admission.retry_after_ms`, which is 10 s, and receive a new

@@ -1,5 +1,4 @@
 # Known issue, rank 2: Pending webhooks take memory and CPU without a bound.
-# Not strict: its memory use depends on timing.
 # Needs 6 cores for 90 s.
 """A webhook target refuses connections while 80 households each commit 250 actions for it. The node's memory must
 grow by no more than its two budgets that are settings, which have 16 MiB each, and a margin. Small requests do not

@@ -1,5 +1,4 @@
 # Known issue, rank 2: A relaying node buffers downloads without a limit.
-# Not strict: its memory use depends on timing.
 # Needs 6 cores for 30 s.
 """Sixty devices on slow links each download one transaction of 8 MB through a load balancer, which leads them to a node
 that relays their sessions. That node must stay within `admission.max_bulk_bytes`, here 32 MiB, and a margin of 150 MiB.

@@ -1,5 +1,4 @@
 # Known issue, rank 3: A few slow devices stop the pushes to a household's fast device.
-# Not strict: it depends on timing.
 # Needs 2 cores for 90 s.
 """Six devices on slow links download one transaction of 8 MB. A device on a fast link then receives no write for
 long periods.

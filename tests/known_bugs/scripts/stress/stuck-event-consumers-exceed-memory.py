@@ -1,5 +1,4 @@
 # Known issue, rank 2: Unread pages of the event feed bypass the HTTP memory budget.
-# Not strict: its memory use depends on timing.
 # Needs 3 cores for 60 s.
 """Pages of the event feed take no memory reservation, so each consumer that stops reading keeps its page in the node.
 

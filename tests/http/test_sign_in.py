@@ -462,6 +462,7 @@ def test_shard_restore_after_a_cluster_restore_keeps_a_setting_of_the_admin_api(
             node["pid"] = process.pid
         wait_until(lambda: count_running_nodes(stalled) == len(stalled.nodes))
         stalled.run_command("cluster", "restore", "--location", location)
+        wait_until(lambda: home.list_statuses(home.gisela) == {200})
         wait_until(lambda: send_auth_setting(stalled, jwks, issuer))
         wait_until(lambda: home.list_statuses(home.gisela) == {401})
         kill_process(stalled.nodes[-1]["pid"])

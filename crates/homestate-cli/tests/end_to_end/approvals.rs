@@ -58,7 +58,8 @@ fn parent_approves_or_denies_and_the_next_sync_runs_the_effect() {
 #[test]
 fn only_the_approval_token_approves_or_drops_the_rule() {
     let fixture = Fixture::start();
-    let [parent, _] = join_family(&fixture);
+    let [parent, teenager] = join_family(&fixture);
+    let teenager_id = teenager.call(&["status"])["device"].clone();
     let daemon = parent.start_daemon(&[&format!("--exec={RECORDING_HANDLER}")]);
     let (assistant, service) = (HttpClient::for_daemon(&daemon), build_client(&fixture, 1, &fixture.household));
     assert_eq!(assistant.post("action/submit", json!({ "action": build_order("http") }))["reason"], "needs_approval");
@@ -84,9 +85,12 @@ fn only_the_approval_token_approves_or_drops_the_rule() {
     assert_eq!(approver.post("action/approve", json!({ "request_id": "http" }))["state"], "committed");
     wait_until("the daemon has run the effect", || fixture.read_effects() == ["http"]);
     let budget = json!({ "name": "weekly", "limit": 200_000, "currency": "EUR", "period": "week" });
-    for (operation, body) in
-        [("budget/set", budget), ("action/refund", json!({ "request_id": "http", "refund_id": "a", "amount": 1 }))]
-    {
+    for (operation, body) in [
+        ("budget/set", budget),
+        ("budget/split", json!({ "name": "weekly", "shares": {} })),
+        ("budget/revoke", json!({ "name": "weekly", "device": teenager_id })),
+        ("action/refund", json!({ "request_id": "http", "refund_id": "a", "amount": 1 })),
+    ] {
         assert_eq!(assistant.fetch("POST", operation, body.clone()).0, 403, "{operation}");
         approver.post(operation, body);
     }

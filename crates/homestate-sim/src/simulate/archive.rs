@@ -125,13 +125,16 @@ impl Archive {
         Ok(())
     }
 
-    /// Checks an enrollment or a removal whose request has succeeded. A gap may have followed the answer.
-    pub fn check_membership(&mut self, household: HouseholdId, device: DeviceId, is_removal: bool) -> Result<()> {
-        let mut is_archived = false;
-        for logs in self.iter_logs() {
-            let record = membership::get_device(logs.get_log(household), device)?;
-            is_archived |= record.is_some_and(|record| record.is_removed() || !is_removal);
-        }
+    /// Checks an enrollment or a removal that the cluster of `generation` has answered with success.
+    pub fn check_membership(
+        &mut self,
+        household: HouseholdId,
+        device: DeviceId,
+        is_removal: bool,
+        generation: u64,
+    ) -> Result<()> {
+        let record = membership::get_device(self.get_archived_log(household, generation), device)?;
+        let is_archived = record.is_some_and(|record| record.is_removed() || !is_removal);
         ensure!(
             is_archived,
             "a change of device {device} succeeded, and the archive lacks it; is_removal is {is_removal}"

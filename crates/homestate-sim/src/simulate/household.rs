@@ -310,6 +310,11 @@ impl Household {
         self.check_success_writes()?;
         self.check_audits(cloud)?;
         let outcomes = self.check_outcomes();
+        // This follows every other read of a store, because maintenance would hide erased bytes that a sync has left.
+        for device in &self.devices {
+            device.store.finish_maintenance();
+            ensure!(device.store.verify()?.repair.is_none(), "the log of {} lacks an indexed write", device.get_id());
+        }
         let result = self.history.check()?;
         outcomes.map(|()| result)
     }

@@ -232,8 +232,8 @@ impl Household {
 
     pub fn advance_requests(&mut self, cloud: &mut Cloud) -> Result<()> {
         for mut request in std::mem::take(&mut self.requests) {
-            let result = match &mut request.sender {
-                Sender::Operator(operator) => operator.poll_result(cloud),
+            let (result, generation) = match &mut request.sender {
+                Sender::Operator(operator) => (operator.poll_result(cloud), Some(cloud.cluster.generation)),
                 Sender::Device(index, message) => {
                     let is_removed = self.history.outcomes.removed_devices.contains(&self.devices[*index].get_id());
                     if is_removed {
@@ -248,11 +248,11 @@ impl Household {
                     let is_removal = matches!((request.purpose, &result), (Purpose::Removal(_), Some(Ok(_))));
                     let is_held = self.holds.is_first_hold && generation == Some(cloud.cluster.generation);
                     ensure!(!(is_removal && is_held), "an owner's removal succeeded during a restore hold");
-                    result
+                    (result, generation)
                 }
             };
-            match result {
-                Some(result) => self.handle_result(cloud, request, result)?,
+            match result.zip(generation) {
+                Some((result, generation)) => self.handle_result(cloud, request, result, generation)?,
                 None => self.requests.push(request),
             }
         }
@@ -264,13 +264,14 @@ impl Household {
         cloud: &mut Cloud,
         request: PendingRequest,
         result: homestate_core::Result<Response>,
+        generation: u64,
     ) -> Result<()> {
         self.history.log(format_args!("{request:?} is answered: {:?}", result.as_ref().map(drop)));
         let has_lost_data = cloud.was_restored() || self.has_lost_device_data();
         if let (Purpose::Enrollment(device) | Purpose::Removal(device), Ok(_), Some(archive)) =
             (request.purpose, &result, &mut cloud.archive)
         {
-            archive.check_membership(self.id, device, matches!(request.purpose, Purpose::Removal(_)))?;
+            archive.check_membership(self.id, device, matches!(request.purpose, Purpose::Removal(_)), generation)?;
         }
         match (request.purpose, result) {
             (Purpose::Creation | Purpose::Split, Ok(_)) => {}

@@ -1,4 +1,4 @@
-# Known issue, rank 2: A lagging leaf's copy stays in conflict with the service's later value.
+# Known issue, rank 1: A restore without the archive loses a value of the cloud service that only leaves have.
 """The service writes a key three times. One leaf has the first value, and another the last. A restore without the
 archive loses all three. After an override the outdated leaf reports first. Only the last value must remain.
 

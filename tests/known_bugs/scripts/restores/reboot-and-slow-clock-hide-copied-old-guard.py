@@ -1,7 +1,8 @@
-# Known issue, rank 1: A slow device clock hides a copied guard of 0.3.0.
+# Known issue, rank 1: After a reboot, a slow clock hides a `cp -r` copy of a guard of 0.3.0, so its share is spent
+# twice.
 """The clock of a device of 0.3.0 is a minute behind the cloud's. The device syncs, and its home directory is
-migrated with `cp -r`. Both stores are upgraded, and each spends the share offline. The total must not exceed the
-escrow. Needs HOMESTATE_0_3_0 and libfaketime.
+migrated with `cp -r`. After a reboot both stores are upgraded, and each spends the share offline. The total must not
+exceed the escrow. Needs HOMESTATE_0_3_0 and libfaketime.
 
 With `--control` the clocks agree.
 """
@@ -10,6 +11,7 @@ import os
 import shutil
 import subprocess
 import time
+import uuid
 
 from common import BINARY, IS_CONTROL, Cluster, build_clock_env, check_equal, require, run_script
 
@@ -29,6 +31,8 @@ def run_scenario(root):
     new_home.mkdir()
     subprocess.run(["cp", "-r", root / "phone", root / "phone-state", new_home], check=True)
     phone.binary = BINARY
+    (root / "boot-id").write_text(f"{uuid.uuid4()}\n")
+    subprocess.run(["mount", "--bind", root / "boot-id", "/proc/sys/kernel/random/boot_id"], check=True)
 
     def submit_spend(request_id):
         action = {

@@ -7,7 +7,7 @@ use rusqlite::Connection;
 use crate::{Error, Result};
 
 /// Stored as SQLite's `user_version`. Any change to a table or a stored document changes it.
-pub const FORMAT_VERSION: u32 = 3;
+pub const FORMAT_VERSION: u32 = 4;
 /// The WAL is checkpointed after this many pages, and truncated if it has twice as many.
 pub(super) const CHECKPOINT_PAGE_COUNT: u32 = 96;
 /// A commit checkpoints a WAL of this many pages without waiting for maintenance.

@@ -1,7 +1,7 @@
 //! Brings a store of an earlier format version to the current one.
 //!
-//! Version 1 (release 0.1.0) is converted on a copy, so an interrupted migration leaves the old store intact. Version 2
-//! (0.2.0 and 0.3.0) has the tables of version 3, so it is converted in place.
+//! Version 1 (release 0.1.0) is converted on a copy, so an interrupted migration leaves the old store intact. Versions 2
+//! (0.2.0 and 0.3.0) and 3 (0.4.0) have the tables of version 4, so they are converted in place.
 
 use homestate_net::{Credentials, Identity};
 use rusqlite::Connection;

@@ -1,7 +1,7 @@
 """Stops a cluster of each earlier release, upgrades and starts it, and then upgrades its device.
 
 Until its upgrade the device works offline, and is refused if the protocol has changed. Afterwards its writes and its
-held action arrive, and the earlier program reads the store, or refuses it if its format has changed.
+held action arrive, and the earlier program refuses the store and a node's data directory.
 Needs the programs of `RELEASE_VARIABLES`.
 """
 
@@ -18,8 +18,7 @@ RELEASE_VARIABLES = {
     "0.3.0": "HOMESTATE_0_3_0",
     "0.4.0": "HOMESTATE_0_4_0",
 }
-# Of the sync protocol, and of the device's store.
-RELEASE_VERSIONS = {"0.1.0": (1, 1), "0.2.0": (2, 2), "0.3.0": (2, 2), "0.4.0": (3, 3)}
+PROTOCOL_VERSIONS = {"0.1.0": 1, "0.2.0": 2, "0.3.0": 2, "0.4.0": 3}
 TIMEOUT_S = 120
 
 
@@ -28,7 +27,6 @@ def read_constant(path: str, name: str) -> int:
 
 
 PROTOCOL_VERSION = read_constant("homestate-core/src/wire.rs", "PROTOCOL_VERSION")
-STORE_VERSION = read_constant("homestate/src/store/database.rs", "FORMAT_VERSION")
 
 
 def check_refusal(result: Result, expected_text: str, label: str) -> None:
@@ -37,7 +35,7 @@ def check_refusal(result: Result, expected_text: str, label: str) -> None:
 
 
 def check_upgrade(root: Path, release: str, released_binary: str) -> None:
-    protocol_version, store_version = RELEASE_VERSIONS[release]
+    protocol_version = PROTOCOL_VERSIONS[release]
     cluster = Cluster(root, binary=released_binary, shard_count=2)
     household = cluster.create_household()
     laptop, phone = (cluster.join_device(household, name) for name in ("laptop", "phone"))
@@ -69,11 +67,18 @@ def check_upgrade(root: Path, release: str, released_binary: str) -> None:
     phone.run("sync")
     check_equal(phone.get_values("offline"), [release], "the write after the upgrade")
     laptop.binary = released_binary
-    if store_version == STORE_VERSION:
-        check_equal(laptop.get_values("offline"), [release], f"{release} on the upgraded store")
-        check_equal(laptop.run("action", "status", "held")["state"], "committed", f"the action for {release}")
-    else:
-        check_refusal(laptop.try_run("get", "offline"), "format", f"{release} on the upgraded store")
+    check_refusal(laptop.try_run("get", "offline"), "format", f"{release} on the upgraded store")
+    cluster.stop_nodes()
+
+    cluster.binary, node = released_binary, cluster.node_ids[0]
+    log_path = cluster.get_node_directory(node) / "node.log"
+    log_path.unlink()
+    cluster.start_node(node)
+    exit_code = cluster.processes.pop(node).wait(TIMEOUT_S)
+    check_equal((exit_code, "format" in log_path.read_text()), (1, True), f"{release} on the upgraded data directory")
+    cluster.binary = BINARY
+    cluster.start_nodes()
+    check_equal(cluster.get_values(household, "offline"), [release], "the write after the refused start")
     cluster.stop_nodes()
 
 

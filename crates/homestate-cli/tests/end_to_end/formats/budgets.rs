@@ -21,6 +21,7 @@ fn device_store_keeps_spent_and_the_shares() {
         ("0.1.0-actions", 60, vec![]),
         ("0.2.0", 10_000, vec![]),
         ("0.3.0", 10_000 + UNSENT_AMOUNT, vec![SHARE_AMOUNT - UNSENT_AMOUNT]),
+        ("0.4.0", 10_000 + UNSENT_AMOUNT, vec![SHARE_AMOUNT - UNSENT_AMOUNT]),
     ] {
         let device = fixture.get_device(name);
         let stored = get_fixture_directory(name).join("test-only-device");
@@ -46,7 +47,7 @@ fn node_and_backup_keep_spent_and_the_shares() {
         let budget = join_new_device(&fixture).call(&["budget", "show", "weekly"]);
         // The node's clock may have begun a later week.
         let spent = if budget["period_start_ms"] == STORED_PERIOD_START_MS { 10_000 } else { 0 };
-        let shares = Vec::from_iter((release == "0.3.0").then_some(SHARE_AMOUNT));
+        let shares = Vec::from_iter(RELEASES_WITH_SHARE.contains(&release).then_some(SHARE_AMOUNT));
         assert_eq!((&budget["spent"], list_shares(&budget)), (&json!(spent), shares), "{release}, {is_backup}");
     }
 }

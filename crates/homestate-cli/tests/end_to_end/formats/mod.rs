@@ -23,12 +23,13 @@ use serde_json::json;
 use crate::support::*;
 
 const RELEASE: &str = "0.1.0";
-const RELEASES: [&str; 3] = [RELEASE, "0.2.0", "0.3.0"];
+const RELEASES: [&str; 4] = [RELEASE, "0.2.0", "0.3.0", "0.4.0"];
+/// Their stored device has a share, and has spent a part of it offline.
+const RELEASES_WITH_SHARE: [&str; 2] = ["0.3.0", "0.4.0"];
 const CREDENTIALS_DIRECTORY: &str = "test-only-credentials";
 /// Returns the existing household, because of the external id.
 const CREATE_HOUSEHOLD: [&str; 6] = ["household", "create", "--name", "test-only", "--external-id", "customer-1"];
 const NOTE_COUNT: usize = 200;
-/// From release 0.3.0 on, the stored device has a share, and has spent a part of it offline.
 const SHARE_AMOUNT: u64 = 4_000;
 const UNSENT_AMOUNT: u64 = 1_200;
 
@@ -130,6 +131,21 @@ fn node_starts_from_its_checkpoint_and_wal() {
 }
 
 #[test]
+fn opening_raises_the_format_version_above_that_of_release_0_4_0() {
+    let fixture = start_release_node("0.4.0");
+    let laptop = copy_release_device(&fixture, "0.4.0");
+    let read_versions = |store: &Path, data: &Path| {
+        (fs::read(store.join("store.sqlite")).unwrap()[63], fs::read_to_string(data.join("wal/format")).unwrap())
+    };
+    let stored = get_fixture_directory("0.4.0");
+    let stored_versions = read_versions(&stored.join("test-only-device"), &stored.join("node-data"));
+    assert_eq!(stored_versions, (3, "homestate-wal 3\n".to_owned()));
+    laptop.call(&["status"]);
+    let versions = read_versions(&laptop.directory, &fixture.cluster.get_directory().get_data_directory(1));
+    assert_eq!(versions, (4, "homestate-wal 4\n".to_owned()));
+}
+
+#[test]
 fn external_id_is_copied_to_every_directory() {
     let mut fixture = start_stored_node();
     let log_path = fixture.cluster.get_directory().get_node_directory(1).join("node.log");
@@ -210,7 +226,7 @@ fn device_store_opens_and_uploads_its_unsynced_write() {
         let status = laptop.call(&["status"]);
         assert_eq!(
             (&status["unsynced_writes"], &status["held_actions"]),
-            (&json!(if release == "0.3.0" { 3 } else { 1 }), &json!(1))
+            (&json!(if RELEASES_WITH_SHARE.contains(&release) { 3 } else { 1 }), &json!(1))
         );
         let booked = laptop.call(&["action", "status", "booked"]);
         assert_eq!((&booked["outcome"], &booked["charged"]), (&json!("succeeded"), &json!(10_000)));
@@ -282,7 +298,11 @@ fn rollback_guard_lists_the_local_commit() {
         copy_directory(&get_fixture_directory(release).join("guards"), directory.path());
         let guard = FileGuard::new(directory.path());
         let has_commit = |entry: fs::DirEntry| {
-            let holder = HolderId(u64::from_str_radix(entry.file_name().to_str().unwrap(), 16).unwrap());
+            // From release 0.4.0 on, a guard is the directory `HOLDER.d`, beside `CACHEDIR.TAG`.
+            let Ok(holder) = u64::from_str_radix(entry.path().file_stem().unwrap().to_str().unwrap(), 16).map(HolderId)
+            else {
+                return false;
+            };
             Fingerprint::find(&guard.inspect_state(holder).unwrap().unwrap().commits, "timer").is_some()
         };
         assert!(fs::read_dir(directory.path()).unwrap().map(Result::unwrap).any(has_commit));
@@ -291,7 +311,7 @@ fn rollback_guard_lists_the_local_commit() {
 
 #[test]
 fn device_of_an_earlier_release_is_refused_and_uploads_after_its_upgrade() {
-    for (release, protocol_version) in RELEASES.into_iter().zip([1, 2, 2]) {
+    for (release, protocol_version) in RELEASES.into_iter().zip([1, 2, 2, 3]) {
         let fixture = start_release_node(release);
         let laptop = copy_release_device(&fixture, release);
         let credentials = session::issue_credentials(&fixture, &laptop);
@@ -314,8 +334,12 @@ fn device_of_an_earlier_release_is_refused_and_uploads_after_its_upgrade() {
 
 #[test]
 fn outstanding_share_and_unsent_spend_survive_the_upgrade() {
-    let fixture = start_release_node("0.3.0");
-    let laptop = copy_release_device(&fixture, "0.3.0");
+    RELEASES_WITH_SHARE.into_iter().for_each(check_share_and_unsent_spend);
+}
+
+fn check_share_and_unsent_spend(release: &str) {
+    let fixture = start_release_node(release);
+    let laptop = copy_release_device(&fixture, release);
     let get_share = |device: &Device| {
         let (id, shares) =
             (laptop.call(&["status"])["device"].take(), device.call(&["budget", "show", "weekly"])["shares"].take());

@@ -19,7 +19,7 @@ use crate::node::StoredState;
 const FORMAT_FILE: &str = "format";
 const FORMAT_PREFIX: &str = "homestate-wal ";
 /// Each version only adds kinds of records, so the files of the earlier ones are valid in this one.
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 4;
 const SECTOR_BYTES: usize = 4096;
 /// The delay before each pass over the sectors that could not be read.
 const READ_DELAYS_MS: [u64; 4] = [0, 100, 400, 1_500];

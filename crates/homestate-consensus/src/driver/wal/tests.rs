@@ -248,8 +248,8 @@ fn second_process_and_newer_format_are_refused() {
     let wal = write_entries(directory.path(), 1..=1);
     assert!(get_error().contains("another process"));
     drop(wal);
-    fs::write(directory.path().join("format"), "homestate-wal 4\n").unwrap();
-    assert!(get_error().contains("homestate-wal 4"));
+    fs::write(directory.path().join("format"), "homestate-wal 5\n").unwrap();
+    assert!(get_error().contains("homestate-wal 5"));
     assert_eq!(list_files(directory.path()).unwrap(), [0]);
 }
 
@@ -261,7 +261,7 @@ fn garbage_in_the_format_file_loses_no_entry() {
         fs::write(directory.path().join("format"), garbage).unwrap();
         let (_wal, stored) = open_wal(directory.path()).unwrap();
         assert_eq!(stored.replicas[&0].entries.len(), 3);
-        assert_eq!(fs::read(directory.path().join("format")).unwrap(), b"homestate-wal 3\n");
+        assert_eq!(fs::read(directory.path().join("format")).unwrap(), b"homestate-wal 4\n");
     }
 }
 

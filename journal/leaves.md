@@ -99,10 +99,6 @@ were applied to 1a6e2cde: it still fails with b836d053 alone, and passes with 34
   a missing horizon gives wrong answers. Other devices' reported writes and lost reports held values, and are now excluded.
 - A leaf whose index is damaged lists no superseded versions, and an intact one none of an actor that its table has dropped. A
   value that it overwrote twice then returns as a conflict.
-- After a gap and an override, a leaf's overwrite may reach the log before the value that it replaced. If that value's author never had its
-  position, it arrives as an ordinary upload, and stays as a conflict
-  ([script](../tests/known_bugs/scripts/backup/leaf-overwrite-conflicts-after-override.py)). The index has no `supersedes`, so a fix needs
-  a stored list of missing predecessors, which each upload would check.
 - A leaf does not save its lost summaries again. That needs a backup older than 90 days, and no full replica with the record.
 - A hold cannot await a leaf whose enrollment is lost, unless another store knows of it or it connects during the hold.
 - The server's CPU is still not profiled. The code agrees with the suspicion: in a household with a leaf, each full replica's

@@ -7,6 +7,6 @@ full replica then reported the original, which returned.
 
 **Cause.** Nothing retired an original whose copy had been superseded.
 
-**Fix.** [A leaf no longer reports the cloud's values](leaf-report-revives-erased-value.md). That page has the siblings and the cost.
+**Fix.** That commit was [undone](leaf-report-revives-erased-value.md). [Its replacement](leaf-drops-received-writes.md) treats a copy and its original as one write.
 
-**Test.** None of its own: a leaf's report no longer creates such a copy.
+**Test.** `late_original_shares_the_state_of_its_copy`.

@@ -6,6 +6,6 @@
 
 **Cause.** The merge flagged the leaf's write again, and also copied the cloud's former marker from the report.
 
-**Fix.** [A leaf no longer reports the cloud's values](leaf-report-revives-erased-value.md). That page has the siblings and the cost.
+**Fix.** That commit was [undone](leaf-report-revives-erased-value.md). [Its replacement](leaf-drops-received-writes.md) treats a copy and its original as one write.
 
-**Test.** None of its own: a leaf's report no longer has the marker.
+**Test.** `leaf_returns_the_value_beside_a_forbidden_write_once`.

@@ -19,5 +19,4 @@ the simulator's exemption for those copies are deleted.
 
 **Test.** `outdated_leaf_does_not_return_a_value_of_the_cloud_service_that_another_leaf_has_seen_erased`.
 
-**Cost.** As in 0.4.0, such a restore loses a write of the service that only leaves have. That is a known issue. It counts as the lesser
-bug, because an operator expects a loss from a restore without the archive, and not the return of erased data.
+**Later.** [A second attempt](leaf-drops-received-writes.md) returns those values, with the erasures and the links that were rejected here.

@@ -6,6 +6,6 @@
 
 **Cause.** The first was stored under a copy's version, which the second leaf's list of superseded writes lacked.
 
-**Fix.** [A leaf no longer reports the cloud's values](leaf-report-revives-erased-value.md). That page has the siblings and the cost.
+**Fix.** That commit was [undone](leaf-report-revives-erased-value.md). [Its replacement](leaf-drops-received-writes.md) treats a copy and its original as one write.
 
 **Test.** `leaf_does_not_return_a_value_of_the_cloud_service_that_another_store_has_seen_replaced`, with two leaves and an override.

@@ -7,5 +7,9 @@
 | The simulator's `check_membership` | It looks in the archive of the cluster that answered, which a gap may since have lost | Seeds 2700002310 and 2700002621: the answer was on its way during the gap |
 | The checker's `check_refusal` | A commit that a restore lost counts for an earlier `over_budget` | Seed 3100004911. `commit_that_a_restore_lost_justifies_only_an_earlier_over_budget_refusal` bounds it |
 | The checker's `add_repair` | A reported write of an `escrow` action may be missing if the gate has lost that commit, as that of a `gated` one may | Seed 3100015297. `reported_write_of_an_escrow_action_may_be_missing_only_if_the_gate_has_lost_its_commit` bounds it |
-| `leaf_returns_the_lost_puts_and_deletes_of_the_cloud_service` | It is an expected failure, `known_issue_leaf_does_not_return_the_lost_puts_and_deletes_of_the_cloud_service` | [Its fix was undone](../bugs/leaf-report-revives-erased-value.md). The test is new in 0.5.0 |
-| `leaf_does_not_return_a_value_of_the_cloud_service_that_another_store_has_seen_replaced` | Weaker: if only leaves have the key, it may be absent. It no longer has the case of two leaves and no overwrite, and now has two leaves after an override | The same. An outdated value still fails it |
+| `a_leaf_waits_out_the_hold_and_then_saves_again_the_writes_that_only_it_had`, `value_that_another_leaf_did_not_show_and_has_not_overwritten_returns` | Each expects the cloud service's value, where it expected its loss | [A leaf returns it](../bugs/leaf-drops-received-writes.md) |
+| `relayed_write_waits_for_its_author_if_the_log_lacks_the_value_that_it_replaces` | It is `relayed_write_returns_once_if_…`, and expects the value before its author's sync, where it expected absence. The final assertion is unchanged | The same |
+| The simulator's `find_originals` | It accepts a copy that the authority has recorded, in a seed with a gap or a loss of device data | The same |
+| The checker's `add_awaited_writes` | Looser: after a gap *and* a waiver, any replica that never had a lost write may lack it until it has synchronized after an intact holder, and for good without one. Only leaves could. The simulator now records the holders at each gap | [A limit](../limits/dependency-after-override.md). `dependency_of_a_returned_write_may_be_missing_only_from_a_waiver_until_its_holder_has_reported` bounds it |
+| The checker's `check_removals` | Looser: a removal that was confirmed in a gap binds only once it is repeated | The gap destroys it. `removal_binds_unless_a_gap_has_lost_its_last_confirmation` bounds it |
+| The simulator's operator | It repeats a removal that a gap has lost, once the hold awaits that device | The simulator had discarded the device, so the hold never ended |

@@ -17,7 +17,10 @@ use homestate_core::{
     knowledge::VersionVector,
     membership,
     replaced_values::restore_withheld_values,
-    restore::{SkippedWrites, find_copies, find_late_copies, get_copy_version},
+    restore::{
+        OverwrittenWrites, SkippedWrites, find_copies, find_late_copies, find_originals_of_replaced_copies,
+        find_replaced_originals, get_copy_version, may_be_copy_version,
+    },
     scope::{ScopeId, get_scope},
     sync::get_seen,
     system::is_system_key,
@@ -130,6 +133,11 @@ pub(super) fn ingest_batch(
     let (mut skipped, mut overwritten) = (SkippedWrites::load(overlay)?, Vec::new());
     let (erasure_horizon, mut erasures) = (erasure::get_horizon(overlay)?, None);
     let (mut erased_writes, mut erased_versions) = (None, Vec::new());
+    // These writes arrive after their successors, which do not name them.
+    let mut obsolete_writes = find_replaced_originals(overlay, &batch, &skipped)?;
+    obsolete_writes.append(&mut OverwrittenWrites::find_writes(overlay, &batch)?);
+    let obsolete_versions: FxHashSet<_> = obsolete_writes.iter().map(|(_, version)| *version).collect();
+    let mut supersedes_copy = false;
     batch.visit_writes(|entry, value| {
         let (header, transaction_index) = (entry.header, next_transaction_index);
         if header.ends_transaction {
@@ -151,6 +159,7 @@ pub(super) fn ingest_batch(
         }
         let is_unauthorized =
             rules.removed_devices.contains(&header.device) || writers.is_forbidden(overlay, &header)?;
+        supersedes_copy |= header.supersedes.iter().copied().any(may_be_copy_version);
         let predecessors = header.supersedes.iter().filter(|version| !is_unauthorized && skipped.contains(**version));
         overwritten.extend(predecessors.map(|version| (header.key.to_owned(), *version)));
         if erasures.is_none() && rules.get_seen_position(&header) < erasure_horizon {
@@ -169,7 +178,8 @@ pub(super) fn ingest_batch(
         }
         let may_hide_delete = header.operation != Operation::Delete
             && (header.read_position < rules.purge_horizon
-                || erasures.as_ref().is_some_and(|erasures| rules.may_miss_erasure(erasures, &header)));
+                || erasures.as_ref().is_some_and(|erasures| rules.may_miss_erasure(erasures, &header)))
+            && !obsolete_versions.contains(&header.version);
         if is_unauthorized || may_hide_delete {
             let (key, supersedes) = (header.key.to_owned(), header.supersedes.to_vec());
             let (version, operation) = (header.version, header.operation);
@@ -192,7 +202,8 @@ pub(super) fn ingest_batch(
     candidates.retain(|candidate| !harmless_versions.contains(&candidate.version));
     let has_overwrites = system_keys.iter().any(|key| key.starts_with(contract::OVERWRITES_PREFIX));
     let overwrites = has_overwrites.then(|| UploadedOverwrites::read(&batch, rules, &candidates)).transpose()?;
-    let mut replaced_copies = find_copies(overlay, &batch)?;
+    obsolete_writes.append(&mut find_copies(overlay, &batch)?);
+    let batch_with_copy_links = supersedes_copy.then(|| batch.clone());
     if !append_with_markers(overlay, batch, &candidates, copied_versions)? {
         return Ok(None);
     }
@@ -210,10 +221,16 @@ pub(super) fn ingest_batch(
             overlay.run_transaction(DeviceId::CLOUD, Overlay::record_retirement)?;
         }
     }
-    replaced_copies.append(&mut find_late_copies(overlay, &system_keys, &skipped)?);
+    obsolete_writes.append(&mut find_late_copies(overlay, &system_keys, &skipped)?);
+    if let Some(batch) = batch_with_copy_links {
+        let unauthorized = candidates.iter().filter(|candidate| candidate.is_unauthorized);
+        let unauthorized: FxHashSet<_> = unauthorized.map(|candidate| candidate.version).collect();
+        let is_authorized = |version| !unauthorized.contains(&version);
+        obsolete_writes.append(&mut find_originals_of_replaced_copies(overlay, &batch, is_authorized)?);
+    }
     retire_copies(overlay, skipped, &overwritten)?;
-    if !replaced_copies.is_empty() {
-        overlay.run_transaction(DeviceId::CLOUD, |overlay| retire_live_versions(overlay, replaced_copies))?;
+    if !obsolete_writes.is_empty() {
+        overlay.run_transaction(DeviceId::CLOUD, |overlay| retire_live_versions(overlay, obsolete_writes))?;
     }
     if !erased_versions.is_empty() {
         overlay.run_transaction(DeviceId::CLOUD, |overlay| {

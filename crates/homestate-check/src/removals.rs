@@ -1,14 +1,23 @@
-//! A removal that was confirmed stays in effect, whatever is restored afterwards.
+//! A removal that was confirmed stays in effect, whatever is restored afterwards, unless a gap in the archive has it.
 
-use crate::history::{Operation, Replica};
+use crate::history::{Event, Operation, Replica};
 use crate::household::Household;
 use crate::report::{Category, Report};
 
 pub fn check_removals(household: &Household, report: &mut Report) {
     for event in household.events {
-        if let Operation::Sync { device, peer: Replica::Cloud, .. } = event.operation
-            && let Some(removal) = household.removals.get(&device).filter(|removal| removal.end_ns < event.start_ns)
-        {
+        let Operation::Sync { device, peer: Replica::Cloud, .. } = event.operation else { continue };
+        if !household.removals.contains_key(&device) {
+            continue;
+        }
+        let is_in_effect = |removal: &&Event| {
+            removal.operation == Operation::DeviceRemoved { device }
+                && removal.end_ns < event.start_ns
+                && !household.iter_gaps().any(|[backup_ns, restore_ns]| {
+                    backup_ns < removal.end_ns && removal.start_ns < restore_ns && restore_ns < event.end_ns
+                })
+        };
+        if let Some(removal) = household.events.iter().find(is_in_effect) {
             let message = format!(
                 "device {device} synchronized with the cloud at {} ns, although its removal was confirmed at {} ns",
                 event.start_ns, removal.end_ns

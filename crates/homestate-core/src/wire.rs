@@ -187,7 +187,7 @@ impl Message {
             Self::Packed(packed) => packed.get_bulk_bytes(),
             Self::LeafReport(part) => match &**part {
                 LeafReportPart::Writes(batch) => batch.get_encoded_bytes(),
-                LeafReportPart::End(_) => 0,
+                LeafReportPart::End { .. } => 0,
             },
             Self::Writes(Writes { batch, .. })
             | Self::RequiredPart(RequiredPart { batch: Some(batch), .. })

@@ -27,13 +27,26 @@ pub(super) struct StagedReport {
     pub batch_count: u64,
     /// The last version of each actor that the leaf has reported. It outlasts the merge, until the next restore.
     last_versions: VersionVector,
-    /// A session has sent its last part since the last merge.
+    /// A session has sent its last part, and the report has changed since the last merge.
     is_complete: bool,
     /// It outlasts the merge, for the leaves that report after an override.
     pub superseded: SupersededWrites,
+    /// See [`LeafReportPart::End`]. It is a trailer, which the reports of release 0.4.0 lack.
+    #[serde(skip)]
+    pub positioned: Option<VersionVector>,
 }
 
-impl SystemValue for StagedReport {}
+impl SystemValue for StagedReport {
+    fn append_trailer(&self, bytes: &mut Vec<u8>) -> Result<()> {
+        bytes.extend(self.positioned.as_ref().map(postcard::to_stdvec).transpose()?.unwrap_or_default());
+        Ok(())
+    }
+
+    fn decode_current(document: &[u8]) -> Result<Self> {
+        let (report, trailer): (Self, _) = postcard::take_from_bytes(document)?;
+        Ok(Self { positioned: (!trailer.is_empty()).then(|| postcard::from_bytes(trailer)).transpose()?, ..report })
+    }
+}
 
 impl StagedReport {
     fn load(overlay: &mut Overlay<'_>, device: DeviceId) -> Result<Option<Self>> {
@@ -57,9 +70,9 @@ impl StagedReport {
         overlay.replace_authority_only_item(&self.build_key(), Some(system::encode_value(self)?))
     }
 
-    /// Reports whether a merge has writes to take from this report.
+    /// Reports whether a merge has anything to take from this report.
     pub fn is_ready(&self) -> bool {
-        self.is_complete && self.batch_count > 0
+        self.is_complete
     }
 
     pub fn read_batch(&self, overlay: &mut Overlay<'_>, index: u64) -> Result<Batch> {
@@ -107,8 +120,8 @@ impl Evaluator<'_> {
         let principal = session.principal.clone();
         let stored = StagedReport::load(&mut self.overlay, principal.device)?;
         let mut report = stored.clone().unwrap_or_else(|| {
-            let (batch_count, last_versions, is_complete, superseded) = Default::default();
-            StagedReport { principal, batch_count, last_versions, is_complete, superseded }
+            let (batch_count, last_versions, is_complete, superseded, positioned) = Default::default();
+            StagedReport { principal, batch_count, last_versions, is_complete, superseded, positioned }
         });
         match part {
             LeafReportPart::Writes(batch) => {
@@ -116,9 +129,11 @@ impl Evaluator<'_> {
                 self.stage_batch(&mut report, batch)?;
                 session.queue_keepalive();
             }
-            LeafReportPart::End(superseded) => {
+            LeafReportPart::End { superseded, positioned } => {
                 superseded.decode_sequences()?;
-                (report.is_complete, report.superseded) = (report.batch_count > 0, superseded);
+                report.is_complete |=
+                    report.batch_count > 0 || (positioned.is_some() && report.superseded != superseded);
+                (report.superseded, report.positioned) = (superseded, positioned);
                 let device = report.principal.device;
                 self.overlay.run_transaction(DeviceId::CLOUD, |overlay| StagedLeaves::add_device(overlay, device))?;
                 session.has_leaf_report = true;

@@ -189,8 +189,8 @@ pub enum Operation {
     ErasableFinalState { device: DeviceIndex, items: Vec<(String, bool)>, kept_keys: Vec<String> },
     /// `action` has `writes_on_success`, or writes that its [`Action`] omits. So it must not overtake its device's writes.
     UnlistedWrites { action: ActionId },
-    /// As [`Operation::WriteLost`], but a full replica holds it. After an [`Operation::ReportWaived`] a leaf may reload before
-    /// that replica has reported, and then lacks the write until its next sync after that.
+    /// As [`Operation::WriteLost`], but a full replica holds it. After an [`Operation::ReportWaived`] another replica may lack
+    /// either kind of write until it has synchronized after a holder, and for good if every holder loses its data.
     WriteAwaited { key: String, value: Option<ValueHash>, version: Version },
 }
 

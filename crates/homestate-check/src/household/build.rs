@@ -361,7 +361,7 @@ impl<'a> Builder<'a, '_> {
                 }
                 Operation::DeviceRemoved { device } => {
                     household.retirement_times_ns.entry(device).or_insert(NEVER);
-                    household.removals.insert(device, event);
+                    household.removals.entry(device).or_insert(event);
                 }
                 Operation::CloudRestored => household.lost_intervals_ns.push([event.start_ns, event.end_ns]),
                 Operation::OldCloudRunning => household.old_cloud_intervals_ns.push([event.start_ns, event.end_ns]),

@@ -15,8 +15,8 @@ struct Absence {
     holder: Option<Replica>,
     /// For a write of [`Operation::WritesReturned`]: each replica that claimed it after the repair, with the time.
     claims: Option<Vec<(Replica, u64)>>,
-    /// Present if only this leaf may omit it.
-    leaf: Option<Replica>,
+    /// Present if only this replica may omit it.
+    reader: Option<Replica>,
 }
 
 impl Absence {
@@ -74,10 +74,15 @@ impl Losses {
         losses
     }
 
+    /// A hold that ends without a report lacks what only that store has, although a leaf's report or a write with an earlier
+    /// token may depend on it. A replica may lack such a write until it has synchronized after an intact holder.
     fn add_awaited_writes(&mut self, household: &Household) {
         let leaves = list_leaves(household);
         for event in household.events {
-            let Operation::WriteAwaited { version, .. } = event.operation else { continue };
+            let (Operation::WriteAwaited { version, .. } | Operation::WriteLost { version, .. }) = event.operation
+            else {
+                continue;
+            };
             let is_waiver = |waiver: &&Event| {
                 matches!(waiver.operation, Operation::ReportWaived { .. })
                     && (waiver.start_ns..=waiver.end_ns).contains(&event.start_ns)
@@ -98,24 +103,48 @@ impl Losses {
             if find_intact_holder(household, version, event.start_ns, &excluded).is_some() {
                 continue;
             }
-            let holder = find_intact_holder(household, version, event.start_ns, &leaves);
-            let report_ns =
-                holder.and_then(|holder| find_next_sync(household, holder, SyncDirection::Download, event.end_ns));
-            for (index, &leaf) in
-                list_named_writes(household, event).flat_map(|index| leaves.iter().map(move |leaf| (index, leaf)))
-            {
-                let sync_ns =
-                    report_ns.and_then(|report_ns| find_next_sync(household, leaf, SyncDirection::Upload, report_ns));
-                if household.get_transaction(index).client != leaf {
-                    let claims = Some(Vec::from_iter(sync_ns.map(|sync_ns| (leaf, sync_ns))));
+            let claims = iter_claims(household.events, version).filter(|(_, claim_ns)| *claim_ns <= event.start_ns);
+            let holders = Vec::from_iter(claims.map(|(store, _)| store).filter(|store| !leaves.contains(store)));
+            for index in list_named_writes(household, event) {
+                let (key, client) = (household.writes[index].key, household.get_transaction(index).client);
+                let author = Some(client).filter(|&client| client != Replica::Cloud && !household.is_retired(client));
+                let holder = find_intact_holder(household, version, event.start_ns, &leaves);
+                // An author need not have received the write of its action.
+                let is_held = household.get_transaction(index).author == Author::Replica(client);
+                let holder = holder.or(author.filter(|_| is_held));
+                if holder.is_none() {
                     self.absences.entry(index).or_default().push(Absence {
                         damage_ns,
-                        holder: None,
-                        claims,
-                        leaf: Some(leaf),
+                        holder,
+                        claims: None,
+                        reader: None,
                     });
-                    self.returned_writes.entry(household.writes[index].key).or_default().push(index);
+                    let first_ns = self.damage_times_ns.entry(key).or_insert(damage_ns);
+                    *first_ns = damage_ns.min(*first_ns);
+                    continue;
                 }
+                let report_ns =
+                    holder.and_then(|holder| find_next_sync(household, holder, SyncDirection::Download, event.end_ns));
+                let readers = household.devices.iter().map(|&device| Replica::Device(device)).chain([Replica::Cloud]);
+                let has_shown = |store: Replica| {
+                    let mut reads =
+                        household.reads.iter().filter(|read| read.replica == store && read.end_ns < event.start_ns);
+                    store != Replica::Cloud
+                        && !leaves.contains(&store)
+                        && reads.any(|read| read.find_item(key).is_some_and(|item| item.writes.contains(&index)))
+                };
+                for reader in
+                    readers.filter(|&store| Some(store) != author && !holders.contains(&store) && !has_shown(store))
+                {
+                    let sync_ns = report_ns.and_then(|report_ns| match reader {
+                        Replica::Cloud => Some(report_ns),
+                        _ => find_next_sync(household, reader, SyncDirection::Upload, report_ns),
+                    });
+                    let claims = Some(Vec::from_iter(sync_ns.map(|sync_ns| (reader, sync_ns))));
+                    let absence = Absence { damage_ns, holder: None, claims, reader: Some(reader) };
+                    self.absences.entry(index).or_default().push(absence);
+                }
+                self.returned_writes.entry(key).or_default().push(index);
             }
         }
     }
@@ -145,7 +174,7 @@ impl Losses {
                     damage_ns: loss_ns,
                     holder: None,
                     claims: None,
-                    leaf: None,
+                    reader: None,
                 });
                 let first_ns = self.damage_times_ns.entry(key).or_insert(loss_ns);
                 *first_ns = loss_ns.min(*first_ns);
@@ -189,7 +218,7 @@ impl Losses {
                     });
                 let claims = write.version.and_then(|version| list_later_claims(household, version, repair));
                 let is_returned = claims.is_some();
-                self.absences.entry(index).or_default().push(Absence { damage_ns, holder, claims, leaf: None });
+                self.absences.entry(index).or_default().push(Absence { damage_ns, holder, claims, reader: None });
                 if is_returned {
                     self.returned_writes.entry(write.key).or_default().push(index);
                     continue;
@@ -213,7 +242,7 @@ impl Losses {
     pub fn may_be_absent(&self, write: usize, reader: Author, time_ns: u64) -> bool {
         self.absences.get(&write).into_iter().flatten().any(|absence| {
             absence.damage_ns <= time_ns
-                && absence.leaf.is_none_or(|leaf| reader == Author::Replica(leaf))
+                && absence.reader.is_none_or(|only| reader == Author::Replica(only))
                 && !absence.has_ended(reader, time_ns)
                 && absence.holder.is_none_or(|holder| time_ns != NEVER && reader != Author::Replica(holder))
         })

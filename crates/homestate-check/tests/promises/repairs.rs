@@ -362,6 +362,49 @@ fn only_a_leaf_may_lack_an_awaited_write_and_only_from_a_waiver_until_its_holder
 }
 
 #[test]
+fn dependency_of_a_returned_write_may_be_missing_only_from_a_waiver_until_its_holder_has_reported() {
+    let run = |is_waived: bool, has_reported: bool| {
+        let mut scenario = Scenario::new();
+        let (backup_ns, dependency) = (scenario.advance_time(), scenario.put(LAPTOP, "a", None));
+        scenario.record(Operation::Progress { replica: Replica::Device(LAPTOP), versions: vec![dependency.version] });
+        let dependent = scenario.put(LAPTOP, "b", None);
+        let restore_ns = scenario.restore_cloud(backup_ns);
+        let (value, version) = (dependency.value, dependency.version);
+        scenario.record(Operation::WriteAwaited { key: "a".into(), value, version });
+        if is_waived {
+            scenario.record_since(restore_ns, Operation::ReportWaived { device: LAPTOP });
+        }
+        if has_reported {
+            scenario.sync(&[LAPTOP, PHONE]);
+        }
+        scenario.get(PHONE, "b", &[&dependent]);
+        scenario.get(PHONE, "a", &[]);
+        scenario.check()
+    };
+    assert_eq!([run(true, false), run(false, false), run(true, true)], [vec![], vec![P2], vec![P2]]);
+}
+
+#[test]
+fn removal_binds_unless_a_gap_has_lost_its_last_confirmation() {
+    let run = |has_gap: bool, is_repeated: bool| {
+        let mut scenario = Scenario::new();
+        let backup_ns = scenario.advance_time();
+        scenario.record(Operation::DeviceRemoved { device: LAPTOP });
+        scenario.restore_cloud(backup_ns);
+        if has_gap {
+            scenario.record(Operation::ArchiveGap);
+        }
+        if is_repeated {
+            scenario.record(Operation::DeviceRemoved { device: LAPTOP });
+        }
+        scenario.sync(&[LAPTOP]);
+        scenario.check()
+    };
+    let expected = vec![homestate_check::Category::P5];
+    assert_eq!([run(true, false), run(false, false), run(true, true)], [vec![], expected.clone(), expected]);
+}
+
+#[test]
 fn leaf_keeps_no_write_that_a_gap_and_the_repair_of_its_author_have_lost() {
     let run = |is_lost_by_gap: bool| {
         let mut scenario = Scenario::new();

@@ -1,6 +1,6 @@
 //! What a leaf uploads to a cloud that has lost a part of its log.
 //!
-//! A leaf's report has only its own writes and device records, so it is not causally closed, and two leaves' writes may depend on each other.
+//! A leaf's report has only the live writes of its subscription, so it is not causally closed, and two leaves' writes may depend on each other.
 //! The authority therefore *stages* the reports, and appends them in one merge once no awaited store is left to report.
 //! Until then each leaf shows its former log.
 //!
@@ -12,11 +12,12 @@ use bytes::Bytes;
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
-use super::{RestoreId, get_restore_id, get_state, list_incomplete_reports};
+use super::{RestoreId, SkippedWrites, copied::COPIED_PREFIX, get_restore_id, get_state, list_incomplete_reports};
 use crate::{
     ActorId, DeviceId, Position, Result, Version,
     batch::{Batch, BatchBuilder, WriteHeader},
     encoding::{decode_positions, encode_positions},
+    erasure,
     knowledge::VersionVector,
     leaf::PrefixSet,
     system::{self, SystemKey, SystemValue},
@@ -29,10 +30,19 @@ const MAX_PART_RAW_BYTES: usize = 8 << 10;
 /// Follows the `Staged` that answers a `Hello` with [`crate::leaf::LeafMode::Diverged`]. `Welcome` follows the last part.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum LeafReportPart {
-    /// The live device records after the fork, then the leaf's own live writes after it, and then its pending writes. The
-    /// sequences may have gaps.
+    /// The live writes after the fork, of other devices and then of the leaf, and then its pending writes. The sequences may
+    /// have gaps. Of other devices' system items it has only device records, and those of [`is_reported_record`].
     Writes(Batch),
-    End(SupersededWrites),
+    End {
+        superseded: SupersededWrites,
+        /// The writes that had positions. A damaged leaf has `None`, and its report may lack live writes.
+        positioned: Option<VersionVector>,
+    },
+}
+
+/// Reports whether `key` is that of an erasure's or a copy's record. Without those the reported values could return wrongly.
+pub fn is_reported_record(key: &str) -> bool {
+    key.starts_with(erasure::RECORD_PREFIX) || key.starts_with(COPIED_PREFIX)
 }
 
 /// The writes that a leaf had seen and no longer showed. The writes that superseded them may be lost.
@@ -47,16 +57,19 @@ pub struct SupersededWrites {
 }
 
 impl SupersededWrites {
-    /// Lists the versions that `seen` covers, except `live_versions`.
+    /// Lists the versions that `seen` covers, except `live_versions` and the `skipped` writes, which the leaf never had.
     pub fn new(
         fork: Position,
         prefixes: PrefixSet,
         seen: &VersionVector,
         live_versions: impl IntoIterator<Item = Version>,
+        skipped: &SkippedWrites,
     ) -> Self {
         let mut sequences = BTreeMap::<ActorId, RoaringTreemap>::new();
         for Version { actor, sequence } in seen.iter() {
-            sequences.entry(actor).or_default().insert_range(1..=sequence);
+            let listed = sequences.entry(actor).or_default();
+            listed.insert_range(1..=sequence);
+            skipped.get_sequences(actor).into_iter().for_each(|skipped| *listed -= skipped);
         }
         for Version { actor, sequence } in live_versions {
             sequences.entry(actor).and_modify(|listed| _ = listed.remove(sequence));
@@ -104,9 +117,9 @@ impl LeafReportBuilder {
         self.parts.extend((!builder.is_empty()).then(|| LeafReportPart::Writes(builder.finish_for_transfer())));
     }
 
-    pub fn finish(mut self, superseded: SupersededWrites) -> Vec<LeafReportPart> {
+    pub fn finish(mut self, superseded: SupersededWrites, positioned: Option<VersionVector>) -> Vec<LeafReportPart> {
         self.finish_batch();
-        self.parts.push(LeafReportPart::End(superseded));
+        self.parts.push(LeafReportPart::End { superseded, positioned });
         self.parts
     }
 }

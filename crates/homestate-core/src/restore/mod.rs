@@ -13,6 +13,7 @@ mod copied;
 mod incomplete;
 mod last_change;
 mod leaf_reports;
+mod overwritten;
 mod repaired;
 mod reuploads;
 mod rule_history;
@@ -27,13 +28,17 @@ pub use self::{
         find_next_deactivation_ms, list_active_devices, list_active_stores, read_activations,
     },
     archive::{ArchiveProgress, DEFAULT_STORE_IDLE_TIMEOUT_MS},
-    copied::{find_copies, find_late_copies, record_copy},
+    copied::{
+        CopyOriginals, find_copies, find_late_copies, find_originals_of_replaced_copies, find_replaced_originals,
+        record_copy,
+    },
     incomplete::{list_incomplete_reports, record_incomplete_report},
     last_change::LastChange,
     leaf_reports::{
         LeafReportBuilder, LeafReportPart, StagedLeaves, StagedWritesRequest, SupersededWrites, has_predecessors,
-        list_leaf_blockers,
+        is_reported_record, list_leaf_blockers,
     },
+    overwritten::OverwrittenWrites,
     repaired::FormerKnowledge,
     reuploads::Reuploads,
     rule_history::{RuleMarkers, RuleOrigins},

@@ -84,6 +84,10 @@ impl SkippedWrites {
         self.0.entry(version.actor).or_default().insert(version.sequence);
     }
 
+    pub(super) fn get_sequences(&self, actor: ActorId) -> Option<&RoaringTreemap> {
+        self.0.get(&actor)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

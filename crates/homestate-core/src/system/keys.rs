@@ -243,6 +243,8 @@ declare_system_keys! {
     LeafReport = "leaf-report", Authority, Authority, First;
     /// The batches of such a report, until its merge.
     StagedWrites = "staged", Authority, Authority, First;
+    /// The lost writes of an actor that leaves had seen superseded.
+    OverwrittenWrites = "overwritten", Authority, Authority, First;
     /// The progress of a running reupload.
     Reupload = "recovery", Authority, Authority, First;
     /// The stored batches of a rewound device.

@@ -214,6 +214,8 @@ impl Household {
         }
         if is_held {
             self.handle_incomplete_reports(cloud)?;
+            let awaited = restore::get_awaited_devices(cloud.cluster.reference.get_log(self.id))?;
+            self.repeat_lost_removals(cloud, &awaited.unwrap_or_default())?;
         }
         if !is_held && !self.may_hold_only_copy(cloud)? {
             self.holds.start_ns = None;

@@ -101,6 +101,10 @@ impl Household {
 
     /// Records the reports that the hold after a gap may lack, and the lost writes.
     pub(super) fn record_gap(&mut self, cloud: &mut Cloud) -> Result<()> {
+        // The checker must know who can return each lost write.
+        for device in self.devices.iter().filter(|device| !device.store.is_leaf() && !device.store.is_repairing()) {
+            device.record_progress(true, &mut self.history)?;
+        }
         self.history.record(Operation::ArchiveGap);
         self.history.has_archive_gap = true;
         for index in 0..self.devices.len() {

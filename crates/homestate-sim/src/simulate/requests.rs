@@ -201,6 +201,17 @@ impl Household {
         if is_by_operator { self.waive_reports(cloud, Some(device)) } else { Ok(()) }
     }
 
+    /// The operator repeats a confirmed removal that a gap has lost, once the hold awaits its device again.
+    pub(super) fn repeat_lost_removals(&mut self, cloud: &mut Cloud, awaited: &[DeviceId]) -> Result<()> {
+        let is_pending = self.requests.iter().any(|request| matches!(request.purpose, Purpose::Removal(_)));
+        let removed = awaited.iter().find(|device| self.history.outcomes.removed_devices.contains(device));
+        let Some(&device) = removed.filter(|_| self.history.has_archive_gap && !is_pending) else { return Ok(()) };
+        self.history.count_event("device.repeated_removal");
+        let request = Request::Membership(membership::Request::RemoveDevice { device });
+        self.send_request(cloud, Purpose::Removal(device), None, request);
+        self.waive_reports(cloud, Some(device))
+    }
+
     pub(super) fn has_verdict_request(&self, action: ActionId) -> bool {
         self.requests.iter().any(|request| matches!(request.purpose, Purpose::Verdict(known) if known == action))
     }

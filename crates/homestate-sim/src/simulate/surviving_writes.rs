@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use homestate::{DeviceId, HouseholdId, Store, Version};
 use homestate_check::history;
@@ -28,6 +28,8 @@ use crate::fleet::household::convert_version;
 
 /// The items that list, for one actor each, the sequences that reuploads have passed without their writes.
 const SKIPPED_PREFIX: &str = "\0skipped/";
+/// Followed by the actor and the sequence of a write that has a copy.
+const COPIED_PREFIX: &str = "\0copied/";
 
 /// What a store had when it was damaged. It is taken before the damage.
 pub struct StoreContents {
@@ -146,6 +148,8 @@ pub struct LoggedWrites {
     copies: BTreeMap<Version, Identity>,
     /// Of any log, at any time.
     skipped: BTreeSet<Version>,
+    /// The writes that the merge of a leaf's report has copied, in any log.
+    returned_by_leaves: BTreeSet<Version>,
 }
 
 impl LoggedWrites {
@@ -207,6 +211,12 @@ impl LoggedWrites {
                     let (actor, sequences): (ActorId, Bytes) = decode_value(value)?;
                     self.skipped
                         .extend(decode_positions(&sequences)?.iter().map(|sequence| Version { actor, sequence }));
+                } else if header.device == DeviceId::CLOUD
+                    && let Some((actor, sequence)) =
+                        header.key.strip_prefix(COPIED_PREFIX).and_then(|name| name.split_once('/'))
+                {
+                    let actor = ActorId(u64::from_str_radix(actor, 16)?);
+                    self.returned_by_leaves.insert(Version { actor, sequence: sequence.parse()? });
                 }
                 anyhow::Ok(())
             })?;
@@ -234,12 +244,12 @@ impl LoggedWrites {
         self.current.iter().chain(&self.missing).any(|other| *other.0 != version && other.1 == content)
     }
 
-    /// Returns the original of each copy that may exist: of a skipped write, or of one of `copyable_writes`.
+    /// Returns the original of each copy that may exist: of a skipped write, of one that a leaf has returned, or of one of `copyable_writes`.
     fn find_originals(
         &self,
         copyable_writes: &BTreeMap<Identity, Version>,
     ) -> BTreeMap<history::Version, history::Version> {
-        let originals = self.skipped.iter().chain(copyable_writes.values());
+        let originals = self.skipped.iter().chain(&self.returned_by_leaves).chain(copyable_writes.values());
         let unchanged = originals.map(|&original| (get_copy_version(original), original));
         let relinked = self.copies.iter().filter_map(|(&copy, identity)| {
             Some((copy, *copyable_writes.get(identity).filter(|original| **original != copy)?))
@@ -264,6 +274,10 @@ impl Household {
     /// Tells the history which writes the log has, and which each copy stands for. Its checker rejects any other copy.
     pub(super) fn record_copies(&mut self, cloud: &Cloud) -> Result<()> {
         let logged = LoggedWrites::read(cloud, self.id)?;
+        ensure!(
+            self.history.has_archive_gap || self.has_lost_device_data() || logged.returned_by_leaves.is_empty(),
+            "the authority copied a leaf's write without a gap in the archive"
+        );
         self.history.original_versions = logged.find_originals(&self.damaged_writes.list_copyable(cloud, self.id));
         self.history.logged_versions = BTreeSet::from_iter(logged.current.keys().copied().map(convert_version));
         for (version, restore_ns) in self.list_unreported_purges(cloud)? {

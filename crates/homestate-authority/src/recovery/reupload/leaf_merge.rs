@@ -5,14 +5,19 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use bytes::Bytes;
 use homestate_core::{
     ActorId, DeviceId, Error, Principal, Result, Version,
-    batch::{Batch, BatchBuilder, WriteHeader},
-    contract,
+    batch::{Batch, BatchBuilder, Operation, WriteHeader},
+    contract::{self, Policy},
+    erasure::ErasedWrites,
     item::LiveVersion,
     knowledge::VersionVector,
     membership,
-    restore::{SkippedWrites, StagedWritesRequest, get_copy_version, has_predecessors, list_leaf_blockers},
+    restore::{
+        SkippedWrites, StagedWritesRequest, get_copy_version, has_predecessors, is_reported_record, list_leaf_blockers,
+        may_be_copy_version, record_copy,
+    },
     sync::get_seen,
     system::{self, is_system_key},
     view::ItemView,
@@ -20,6 +25,7 @@ use homestate_core::{
 use roaring::RoaringTreemap;
 use rustc_hash::FxHashSet;
 
+use super::leaf_scan::{LeafScan, record_overwritten_writes};
 use crate::{
     ingest::{MarkerRules, ingest_batch},
     overlay::Overlay,
@@ -31,16 +37,74 @@ use crate::{
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Pass {
     OwnWrites,
-    /// A relayed write would pass the earlier writes in its author's report, so it follows all of those.
+    /// Other devices' writes that the lost log had accepted. They would pass the earlier writes in their authors' reports, so
+    /// they follow all of those.
+    ReceivedWrites,
+    /// Other devices' writes that had no position.
     RelayedWrites,
+    /// The cloud's writes that supersede nothing. Each may be a marker that the earlier passes have added again.
+    PossibleMarkers,
+    /// Those of [`is_reported_record`]. An erasure would flag the values that followed it, so it follows all values.
+    Records,
     /// The log takes no write as superseded that arrives after its successor, or whose direct successor is lost.
     Retirements,
 }
 
+impl Pass {
+    const ALL: [Self; 6] = [
+        Self::OwnWrites,
+        Self::ReceivedWrites,
+        Self::RelayedWrites,
+        Self::PossibleMarkers,
+        Self::Records,
+        Self::Retirements,
+    ];
+}
+
+#[derive(Debug)]
+pub(super) struct DecodedReport {
+    pub staged: StagedReport,
+    pub superseded_sequences: BTreeMap<ActorId, RoaringTreemap>,
+}
+
+impl DecodedReport {
+    fn lists_version(&self, Version { actor, sequence }: Version) -> bool {
+        self.superseded_sequences.get(&actor).is_some_and(|listed| listed.contains(sequence))
+    }
+
+    fn was_positioned(&self, version: Version) -> bool {
+        self.staged.positioned.as_ref().is_some_and(|positioned| positioned.contains(version))
+    }
+
+    /// Reports whether the leaf has seen `version` of the user key `key` superseded, and has reported whatever replaced it.
+    pub fn has_replaced(&self, key: &str, version: Version) -> bool {
+        self.staged.positioned.is_some() && self.lists_version(version) && self.staged.superseded.prefixes.covers(key)
+    }
+
+    /// Reports whether the leaf had the write `version` of the user key `key` by `author`.
+    pub fn has_received(&self, key: &str, version: Version, author: DeviceId) -> bool {
+        self.staged.superseded.prefixes.covers(key)
+            && (self.was_positioned(version) || author == self.staged.principal.device)
+    }
+
+    fn find_pass(&self, header: &WriteHeader<'_>) -> Pass {
+        if header.device == self.staged.principal.device {
+            Pass::OwnWrites
+        } else if !self.was_positioned(header.version) {
+            Pass::RelayedWrites
+        } else if is_reported_record(header.key) {
+            Pass::Records
+        } else if header.device == DeviceId::CLOUD && header.supersedes.is_empty() && !is_system_key(header.key) {
+            Pass::PossibleMarkers
+        } else {
+            Pass::ReceivedWrites
+        }
+    }
+}
+
 #[derive(Debug)]
 pub(in crate::recovery) struct LeafMerge {
-    /// Each with the decoded sequences of its superseded writes.
-    reports: Vec<(StagedReport, BTreeMap<ActorId, RoaringTreemap>)>,
+    reports: Vec<DecodedReport>,
     requests: Vec<(String, StagedWritesRequest)>,
     /// The requested writes, or `None` if the merge takes all.
     limit: Option<VersionVector>,
@@ -48,6 +112,8 @@ pub(in crate::recovery) struct LeafMerge {
     steps: VecDeque<(Pass, usize, u64)>,
     /// The direct predecessors of the staged writes that the log has.
     predecessors: FxHashSet<Version>,
+    /// It follows the last of `steps`.
+    scan: Option<LeafScan>,
 }
 
 impl LeafMerge {
@@ -59,50 +125,113 @@ impl LeafMerge {
             return Ok(None);
         }
         let mut steps = VecDeque::new();
-        for pass in [Pass::OwnWrites, Pass::RelayedWrites, Pass::Retirements] {
+        for pass in Pass::ALL {
             for (index, report) in reports.iter().enumerate().filter(|(_, report)| report.is_ready()) {
                 steps.extend((0..report.batch_count).map(|batch_index| (pass, index, batch_index)));
             }
         }
         let limit = (!takes_all).then(|| requests.iter().flat_map(|(_, request)| request.seen.iter()).collect());
-        let decode = |report: StagedReport| report.superseded.decode_sequences().map(|sequences| (report, sequences));
+        let decode = |staged: StagedReport| {
+            Ok(DecodedReport { superseded_sequences: staged.superseded.decode_sequences()?, staged })
+        };
         let reports = reports.into_iter().map(decode).collect::<Result<_>>()?;
-        Ok(Some(Self { reports, requests, limit, steps, predecessors: FxHashSet::default() }))
+        Ok(Some(Self { reports, requests, limit, steps, predecessors: FxHashSet::default(), scan: None }))
     }
 
-    /// Returns the writes of `batch` that the log lacks, and copies of those that a damaged store's report has skipped.
+    /// Reports whether the log must not get the write of `header` and `value`, which `report` has from the lost log.
+    fn is_obsolete(
+        &self,
+        overlay: &mut Overlay<'_>,
+        report: &DecodedReport,
+        erased_writes: &ErasedWrites,
+        (header, value): (&WriteHeader<'_>, &[u8]),
+    ) -> Result<bool> {
+        let WriteHeader { key, version, .. } = *header;
+        let is_replaced = |version| self.reports.iter().any(|report| report.has_replaced(key, version));
+        if is_reported_record(key) {
+            return Ok(!overlay.get_versions(key)?.is_absent());
+        }
+        if is_replaced(version)
+            || erased_writes.contains(key, version, None)
+            || erased_writes.has_erasure_after(key, header.timestamp_ms)
+        {
+            return Ok(true);
+        }
+        if report.find_pass(header) != Pass::PossibleMarkers {
+            return Ok(false);
+        }
+        let mut markers = overlay.get_versions(key)?.versions;
+        markers.retain(|live| {
+            live.device == DeviceId::CLOUD
+                && live.position > Some(report.staged.superseded.fork)
+                && !report.was_positioned(live.version)
+                && !may_be_copy_version(live.version)
+        });
+        Ok(match header.operation {
+            Operation::Put => overlay.find_equal_value(key, &markers, &Bytes::copy_from_slice(value))?.is_some(),
+            _ => markers.iter().any(|live| live.value.is_none()),
+        })
+    }
+
+    /// Returns the writes of `batch` that the log lacks, and the versions of those whose copies need a record.
+    ///
+    /// Another device's write is copied if the log lacks a predecessor. Under its own version it would make the earlier writes
+    /// of its actor duplicates, and a store that reports later may have those.
     fn select_writes(
         &mut self,
         overlay: &mut Overlay<'_>,
         pass: Pass,
-        leaf: DeviceId,
+        report_index: usize,
         batch: &Batch,
-    ) -> Result<Option<Batch>> {
+    ) -> Result<Option<(Batch, Vec<Version>)>> {
+        let report = &self.reports[report_index];
+        let is_selected = |header: &WriteHeader<'_>| {
+            report.find_pass(header) == pass && self.limit.as_ref().is_none_or(|limit| limit.contains(header.version))
+        };
+        if !batch.iter_entries().any(|entry| is_selected(&entry.header)) {
+            return Ok(None);
+        }
         let (mut seen, skipped) =
             (get_seen(overlay, &batch.versions.iter_last_versions().collect())?, SkippedWrites::load(overlay)?);
-        let mut selected = BatchBuilder::default();
+        let (mut selected, mut copied_versions, mut predecessors) = (BatchBuilder::default(), Vec::new(), Vec::new());
+        let erased_writes = ErasedWrites::load(overlay, None)?;
         batch.visit_writes(|entry, value| {
-            let (header @ WriteHeader { version, .. }, is_own) = (&entry.header, entry.header.device == leaf);
-            if is_own != (pass == Pass::OwnWrites) || self.limit.as_ref().is_some_and(|limit| !limit.contains(*version))
+            let header @ WriteHeader { version, key, .. } = &entry.header;
+            if !is_selected(header)
+                || (!matches!(pass, Pass::OwnWrites | Pass::RelayedWrites)
+                    && self.is_obsolete(overlay, report, &erased_writes, (header, value))?)
             {
                 return Ok(());
             }
-            // Another device's write is left to that device if the log lacks a predecessor.
-            if !is_own && !seen.contains(*version) && !has_predecessors(overlay, &seen, header)? {
-                return Ok(());
-            }
-            self.predecessors.extend(header.supersedes.iter().copied());
-            if !seen.contains(*version) {
+            let copy = WriteHeader { version: get_copy_version(*version), ..header.clone() };
+            if seen.contains(*version) {
+                if skipped.lacks_copy(overlay, header)?
+                    && !overlay.get_versions(key)?.get_version_ids().contains(version)
+                {
+                    selected.push(&copy, value);
+                }
+            } else if pass == Pass::OwnWrites
+                || has_predecessors(overlay, &seen, header)?
+                || (self.limit.is_none() && may_be_copy_version(*version))
+            {
                 seen.insert(*version);
                 selected.push(header, value);
-            } else if skipped.lacks_copy(overlay, header)?
-                && !overlay.get_versions(header.key)?.get_version_ids().contains(version)
+            } else if self.limit.is_some()
+                || report.staged.positioned.is_none()
+                || header.operation == Operation::Retire
+                || (is_system_key(key) && pass != Pass::Records)
             {
-                selected.push(&WriteHeader { version: get_copy_version(*version), ..header.clone() }, value);
+                // It is left to its author, or to the merge that takes all.
+                return Ok(());
+            } else if overlay.get_highest_sequence(copy.version.actor)? == 0 {
+                selected.push(&copy, value);
+                copied_versions.extend((pass != Pass::Records).then_some(*version));
             }
+            predecessors.extend(header.supersedes.iter().copied());
             Ok::<_, Error>(())
         })?;
-        Ok((!selected.is_empty()).then(|| selected.finish()))
+        self.predecessors.extend(predecessors);
+        Ok((!selected.is_empty()).then(|| (selected.finish(), copied_versions)))
     }
 
     /// Retires the superseded versions of the items that `batch` of `leaf` writes. The round must be empty.
@@ -110,16 +239,15 @@ impl LeafMerge {
         let mut retired = Vec::new();
         for key in BTreeSet::from_iter(batch.iter_entries().map(|entry| entry.header.key)) {
             // A successor that is outside the limit has yet to arrive.
-            let reports = self.reports.iter().filter(|(report, _)| match is_system_key(key) {
+            let reports = self.reports.iter().filter(|DecodedReport { staged: report, .. }| match is_system_key(key) {
                 _ if self.limit.is_some() => false,
                 true => report.principal.device == leaf,
                 false => report.superseded.prefixes.covers(key),
             });
             // Returns the fork of a leaf that lists the write.
-            let find_fork = |&LiveVersion { version: Version { actor, sequence }, .. }: &LiveVersion| {
-                let listing =
-                    reports.clone().find(|(_, listed)| listed.get(&actor).is_some_and(|set| set.contains(sequence)));
-                listing.map(|(report, _)| report.superseded.fork)
+            let find_fork = |live: &LiveVersion| {
+                let listing = reports.clone().find(|report| report.lists_version(live.version));
+                listing.map(|report| report.staged.superseded.fork)
             };
             let (replaced, versions): (Vec<_>, Vec<_>) = overlay
                 .log
@@ -127,7 +255,7 @@ impl LeafMerge {
                 .versions
                 .into_iter()
                 .partition(|live| self.predecessors.contains(&live.version));
-            // If its successor is lost, as the cloud service's is, a write is the last value that any store has.
+            // If a damaged leaf has lost its successor, a write is the last value that any store has.
             let last_position =
                 versions.iter().filter(|live| find_fork(live).is_none()).filter_map(|live| live.position).max();
             let listed = versions.iter().filter(|live| find_fork(live).is_some_and(|fork| last_position > Some(fork)));
@@ -140,9 +268,11 @@ impl LeafMerge {
     }
 
     fn finish(self, overlay: &mut Overlay<'_>) -> Result<()> {
-        for (mut report, _) in self.reports.into_iter().filter(|(report, _)| report.is_ready() && self.limit.is_none())
-        {
-            report.delete_batches(overlay)?;
+        for mut report in self.reports.into_iter().filter(|report| report.staged.is_ready() && self.limit.is_none()) {
+            if report.staged.positioned.is_some() {
+                record_overwritten_writes(overlay, &report)?;
+            }
+            report.staged.delete_batches(overlay)?;
         }
         overlay.run_transaction(DeviceId::CLOUD, |overlay| {
             self.requests.into_iter().try_for_each(|(key, request)| {
@@ -158,16 +288,29 @@ impl Evaluator<'_> {
         // A read costs more with each write of the round, so a step that has written ends it.
         while self.overlay.get_write_count() == 0 {
             let Some(&(pass, index, batch_index)) = merge.steps.front() else {
-                return merge.finish(&mut self.overlay).map(|()| None);
+                if merge.limit.is_some() || merge.scan.as_ref().is_some_and(LeafScan::is_finished) {
+                    return merge.finish(&mut self.overlay).map(|()| None);
+                }
+                let mut scan = merge.scan.take().map_or_else(|| LeafScan::start(&mut self.overlay), Ok)?;
+                scan.run_step(&mut self.overlay, &merge.reports)?;
+                merge.scan = Some(scan);
+                break;
             };
-            let report = &merge.reports[index].0;
+            let report = &merge.reports[index].staged;
             let (principal, batch) = (report.principal.clone(), report.read_batch(&mut self.overlay, batch_index)?);
             if pass == Pass::Retirements {
                 merge.retire_superseded(&mut self.overlay, principal.device, &batch)?;
-            } else if let Some(batch) = merge.select_writes(&mut self.overlay, pass, principal.device, &batch)?
-                && !self.append_staged_writes(&principal, batch)?
+            } else if let Some((batch, copied_versions)) =
+                merge.select_writes(&mut self.overlay, pass, index, &batch)?
             {
-                break;
+                if !self.append_staged_writes(&principal, pass, batch)? {
+                    break;
+                }
+                self.overlay.run_transaction(DeviceId::CLOUD, |overlay| {
+                    copied_versions
+                        .into_iter()
+                        .try_for_each(|original| record_copy(overlay, original, get_copy_version(original)))
+                })?;
             }
             merge.steps.pop_front();
         }
@@ -175,13 +318,15 @@ impl Evaluator<'_> {
     }
 
     /// Treats `batch` as an ordinary upload. Returns `false` if its markers have filled the round.
-    fn append_staged_writes(&mut self, principal: &Principal, batch: Batch) -> Result<bool> {
+    fn append_staged_writes(&mut self, principal: &Principal, pass: Pass, batch: Batch) -> Result<bool> {
         // The household's rules are those from before the merge.
-        let rules = MarkerRules {
-            purge_horizon: system::get_purge_horizon(&mut self.overlay)?,
-            removed_devices: membership::list_removed_devices(&mut self.overlay)?,
-            ..MarkerRules::default()
-        };
+        let mut rules =
+            MarkerRules { purge_horizon: system::get_purge_horizon(&mut self.overlay)?, ..MarkerRules::default() };
+        match pass {
+            // The lost log has applied its own rules, and the report has its markers.
+            Pass::ReceivedWrites => rules.policy = Policy::default().into(),
+            _ => rules.removed_devices = membership::list_removed_devices(&mut self.overlay)?,
+        }
         let ledger_effects = self.list_ledger_effects(&batch)?;
         let copied_versions = &mut self.household.recovery.get_merge().copied_versions;
         let Some(system_keys) = ingest_batch(&mut self.overlay, &rules, batch, copied_versions)? else {

@@ -17,6 +17,7 @@ mod duplicates;
 mod later_rules;
 mod later_settings;
 mod leaf_merge;
+mod leaf_scan;
 mod lost_markers;
 mod obsolete_siblings;
 mod recheck;

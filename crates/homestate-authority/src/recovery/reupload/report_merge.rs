@@ -26,7 +26,7 @@ use homestate_core::{
     erasure::{ErasedWrites, Erasures, LoggedErasure},
     item::{Item, LiveVersion},
     membership,
-    restore::{FormerKnowledge, RestoreState, Reuploads, SkippedWrites},
+    restore::{CopyOriginals, FormerKnowledge, RestoreState, Reuploads, SkippedWrites},
     system::{self, PURGE_HORIZON_KEY, is_system_key},
     view::ItemView,
     wire::ReuploadActor,
@@ -68,6 +68,7 @@ pub struct ReportMerge {
     lost_purge_horizon: Option<Position>,
     erasures: Erasures,
     erased_writes: ErasedWrites,
+    originals: CopyOriginals,
     live_positions: RoaringTreemap,
     /// The scan has passed `scanned_position`, and ends at `end_position`.
     scanned_position: Position,
@@ -148,6 +149,7 @@ impl ReportMerge {
             lost_purge_horizon: system::decode_item(&uploaded_purge, Position::max)?,
             erasures: Erasures::load_after(overlay, 0)?,
             erased_writes: ErasedWrites::load(overlay, Some(&epochs))?,
+            originals: CopyOriginals::load(overlay)?,
             live_positions,
             scanned_position: 0,
             end_position,
@@ -211,7 +213,9 @@ impl ReportMerge {
                 && (self.is_superseded_on_device(header.version)
                     || (position > self.start_position && self.overwritten_versions.contains(&header.version))
                     || header.find_carried_version().is_some()
-                    || self.erased_writes.contains(header.key, header.version, Some(position)));
+                    || self.is_copy_of_superseded_write(header.version, &skipped)
+                    || (self.originals.iter_aliases(header.version))
+                        .any(|version| self.erased_writes.contains(header.key, version, Some(position))));
             if skipped.lacks_copy(overlay, &header)? {
                 delivered_versions.push(header.version);
             }
@@ -319,6 +323,13 @@ impl ReportMerge {
 
     pub(super) fn is_superseded_on_device(&self, version: Version) -> bool {
         self.find_seen(version).is_some_and(|actor| !actor.live_sequences.contains(version.sequence))
+    }
+
+    /// Reports whether the device has seen the original of the copy `version` superseded, and never the copy.
+    fn is_copy_of_superseded_write(&self, version: Version, skipped: &SkippedWrites) -> bool {
+        self.originals.get_original(version).is_some_and(|original| {
+            self.is_superseded_on_device(original) && !skipped.contains(original) && !self.is_seen_on_device(version)
+        })
     }
 
     /// Reports whether a put that stays live may be concurrent with a delete that the lost log purged.

@@ -76,7 +76,7 @@ pub(in crate::store) fn list_salvaged_superseded(
         .map_or(active.clone(), |former| former.intersect(active));
     let rows = log.read_index(transaction.connection, salvage.head.unwrap_or(Position::MAX))?;
     let live_versions = rows.values().flat_map(|row| &row.entries).map(|entry| entry.version);
-    Ok(SupersededWrites::new(fork, prefixes, &log.positioned, live_versions))
+    Ok(SupersededWrites::new(fork, prefixes, &log.positioned, live_versions, &Default::default()))
 }
 
 /// Returns the request for what the store lacks of the staged reports, and the one that the store shows.

@@ -13,7 +13,10 @@ use homestate_core::{
     knowledge::VersionVector,
     log::LogSource,
     membership::{self, DeviceRecord},
-    restore::{LeafReportBuilder, LeafReportPart, SupersededWrites, has_predecessors},
+    restore::{
+        CopyOriginals, LeafReportBuilder, LeafReportPart, SkippedWrites, SupersededWrites, has_predecessors,
+        is_reported_record,
+    },
     system,
     view::ItemView,
 };
@@ -50,7 +53,7 @@ impl FormerWrite {
 /// Returns the report of a leaf, or nothing unless the cloud has lost its cursor.
 pub fn build_report(transaction: &mut StoreTransaction<'_>, max_batch_raw_bytes: usize) -> Result<Vec<LeafReportPart>> {
     let Some(state @ LeafState { fork: Some(fork), .. }) = LeafState::load(transaction)? else { return Ok(Vec::new()) };
-    let FormerWrites { device_records, mut writes, seen, live_versions, .. } =
+    let FormerWrites { received_writes, mut writes, positioned, seen, live_versions, .. } =
         FormerWrites::read(transaction, &state, fork)?;
     let superseded = if transaction.state.is_repairing {
         // The repair may have downloaded a part of the lost log.
@@ -58,23 +61,30 @@ pub fn build_report(transaction: &mut StoreTransaction<'_>, max_batch_raw_bytes:
         writes.sort_by_key(|write| write.header.version);
         list_salvaged_superseded(transaction, fork, &state.active)?
     } else {
-        SupersededWrites::new(fork, state.active, &seen, live_versions)
+        // A write is live if its copy or its original is.
+        let originals = CopyOriginals::load(transaction)?;
+        let aliases = originals.iter_pairs().map(<[Version; 2]>::from);
+        let aliases = aliases.filter(|pair| pair.iter().any(|version| live_versions.contains(version))).flatten();
+        let live_versions = aliases.chain(live_versions.iter().copied());
+        SupersededWrites::new(fork, state.active, &seen, live_versions, &SkippedWrites::load(transaction)?)
     };
     let mut report = LeafReportBuilder::new(fork, max_batch_raw_bytes);
-    for FormerWrite { key, header, value } in device_records.into_iter().chain(writes) {
+    for FormerWrite { key, header, value } in received_writes.into_iter().chain(writes) {
         report.add_write(&WriteHeader { key: &key, ..header }, &value);
     }
-    Ok(report.finish(superseded))
+    Ok(report.finish(superseded, (!transaction.state.is_repairing).then_some(positioned)))
 }
 
 pub struct FormerWrites {
     rewind: Rewind,
-    /// The live device records after the fork whose authors have no store, and so report nothing.
-    device_records: Vec<FormerWrite>,
+    /// Other devices' live writes after the fork. Those of a leaf under repair are only device records.
+    received_writes: Vec<FormerWrite>,
     /// The leaf's own live writes after the fork, and then all that were pending.
     writes: Vec<FormerWrite>,
     /// The leaf's decided actions whose records followed the fork.
     decisions: Vec<(ActionId, ActionRecord)>,
+    positioned: VersionVector,
+    /// Also has the pending writes.
     seen: VersionVector,
     live_versions: FxHashSet<Version>,
     state: LeafState,
@@ -84,19 +94,22 @@ impl FormerWrites {
     fn read(transaction: &mut StoreTransaction<'_>, state: &LeafState, fork: Position) -> Result<Self> {
         let (device, live_positions) = (transaction.store.get_principal().device, transaction.get_live_positions()?);
         let (mut writes, mut action_ids, mut after) = (Vec::<FormerWrite>::new(), Vec::new(), fork);
-        let (storeless_authors, mut device_records) = (membership::list_storeless_authors(transaction)?, Vec::new());
+        let (storeless_authors, mut received_writes) = (membership::list_storeless_authors(transaction)?, Vec::new());
+        let is_intact = !transaction.state.is_repairing;
+        let is_reported = |header: &WriteHeader<'_>| match system::is_system_key(header.key) {
+            true if header.key.starts_with(DeviceRecord::KEY_PREFIX) => storeless_authors.contains(&header.device),
+            true => is_intact && is_reported_record(header.key),
+            false => is_intact && state.active.covers(header.key),
+        };
         while let Some(stored) = records::read_next_record(transaction.connection, after)? {
             after = stored.record.positions.get_last();
             stored.visit_writes(|position, header, value| {
                 if position > fork && live_positions.contains(position) {
                     writes.extend((header.device == device).then(|| FormerWrite::new(header, value)));
                     action_ids.extend(ActionId::parse_key(header.key));
-                    if storeless_authors.contains(&header.device)
-                        && header.operation != Operation::Retire
-                        && header.key.starts_with(DeviceRecord::KEY_PREFIX)
-                    {
+                    if header.device != device && header.operation != Operation::Retire && is_reported(header) {
                         let header = WriteHeader { ends_transaction: true, ..header.clone() };
-                        device_records.push(FormerWrite::new(&header, value));
+                        received_writes.push(FormerWrite::new(&header, value));
                     }
                 }
                 writes.last_mut().into_iter().for_each(|last| last.header.ends_transaction |= header.ends_transaction);
@@ -126,9 +139,10 @@ impl FormerWrites {
             let entries = transaction.get_actor_changes(after)?.into_iter();
             Ok(entries.map(|entry| Version { actor: entry.actor, sequence: entry.sequence }).collect())
         };
-        let (rewind, mut seen) = (Rewind { fork, versions: list_versions(fork)? }, list_versions(0)?);
+        let (rewind, positioned) = (Rewind { fork, versions: list_versions(fork)? }, list_versions(0)?);
+        let mut seen = positioned.clone();
         seen.extend(transaction.state.unpositioned.iter());
-        Ok(Self { rewind, device_records, writes, decisions, seen, live_versions, state: state.clone() })
+        Ok(Self { rewind, received_writes, writes, decisions, positioned, seen, live_versions, state: state.clone() })
     }
 
     /// Removes the pending writes and the actor table, which belong to the log that the cloud lost after `fork`.

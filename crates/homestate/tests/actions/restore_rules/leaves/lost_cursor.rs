@@ -25,7 +25,7 @@ fn a_leaf_waits_out_the_hold_and_then_saves_again_the_writes_that_only_it_had() 
     [LAPTOP, PHONE, WATCH, LAPTOP, PHONE].into_iter().for_each(|index| world.sync(index));
     assert_everywhere(&world, "rule/a", &["third"]);
     assert_everywhere(&world, "rule/b", &["unsent"]);
-    assert_everywhere(&world, "rule/lost", &[]);
+    assert_everywhere(&world, "rule/lost", &["service"]);
     assert_eq!((read_values(&world, LAPTOP, "note/a"), count_pending_writes(&world, WATCH)), (vec!["phone".into()], 0));
 }
 

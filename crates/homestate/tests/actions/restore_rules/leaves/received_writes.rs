@@ -1,5 +1,7 @@
 //! What a restore has lost, and only a leaf has received.
 
+use std::collections::BTreeSet;
+
 use super::{super::damaged_stores::try_sync, *};
 
 const FOURTH: usize = 3;
@@ -33,11 +35,14 @@ fn replace_from_cloud(world: &mut World, key: &str, value: Option<&'static str>)
     world.send_as_operator(Request::Write(vec![write])).unwrap();
 }
 
-/// Known issue, rank 1: A restore without a complete archive loses a put or a delete of the cloud service or of a
-/// signed-in member. A leaf that has the only copy drops it.
+fn erase_from_cloud(world: &mut World, prefix: &str) {
+    let erasure = Request::Erasure(core::erasure::Request::Erase { id: 1, prefix: prefix.into() });
+    let erased = core::request::Response::Erasure(core::erasure::Response::Erased);
+    while world.send_as_operator(erasure.clone()).unwrap() != erased {}
+}
+
 #[test]
-#[should_panic(expected = "rule/seat on device")]
-fn known_issue_leaf_does_not_return_the_lost_puts_and_deletes_of_the_cloud_service() {
+fn leaf_returns_the_lost_puts_and_deletes_of_the_cloud_service() {
     let mut world = create_unheld_world();
     ["rule/seat", "rule/meal"].into_iter().for_each(|key| world.put_from_cloud(key, "archived"));
     world.sync_all();
@@ -80,11 +85,7 @@ fn leaf_does_not_return_a_value_of_the_cloud_service_that_another_store_has_seen
             for index in [LAPTOP, PHONE, WATCH, FOURTH] {
                 let context = format!("device {index}, other {other}, is_overridden {is_overridden}");
                 let actual = read_values(&world, index, "rule/seat");
-                // The loss of a last value that only a leaf has is the known issue above.
-                assert!(
-                    actual == values[overwrite_count..] || (other == FOURTH && actual.is_empty()),
-                    "{context}: {actual:?}"
-                );
+                assert_eq!(actual, values[overwrite_count..], "{context}");
             }
         }
     }
@@ -98,15 +99,139 @@ fn outdated_leaf_does_not_return_a_value_of_the_cloud_service_that_another_leaf_
     let backup = world.log.clone();
     world.put_from_cloud("rule/seat", "private");
     [WATCH, FOURTH].into_iter().for_each(|index| world.sync(index));
-    let erasure = Request::Erasure(core::erasure::Request::Erase { id: 1, prefix: "rule/".into() });
-    let erased = core::request::Response::Erasure(core::erasure::Response::Erased);
-    while world.send_as_operator(erasure.clone()).unwrap() != erased {}
+    erase_from_cloud(&mut world, "rule/");
     world.sync(FOURTH);
     assert_eq!(read_values(&world, FOURTH, "rule/seat"), [""; 0]);
     restore_backup(&mut world, backup);
     world.send_as_operator(OVERRIDE).unwrap();
     run_sessions(&mut world, &[WATCH, FOURTH, LAPTOP, PHONE].repeat(3));
     assert_everywhere(&world, "rule/seat", &[]);
+}
+
+/// Each of three stores has another prefix of the lost log.
+#[test]
+fn late_reports_give_the_last_state_in_any_order() {
+    let orders = [[WATCH, FOURTH, PHONE], [FOURTH, PHONE, WATCH], [PHONE, WATCH, FOURTH]];
+    let orders = [orders, orders.map(|[first, second, third]| [first, third, second])].concat();
+    for (receivers, reporters) in orders.iter().flat_map(|left| orders.iter().map(move |right| (left, right))) {
+        for last_step in ["put", "delete", "erasure"] {
+            let mut world = create_unheld_world();
+            world.enroll_store(Some(LeafSubscription::for_prefixes(["rule/"])));
+            world.put_from_cloud("rule/seat", "archived");
+            world.sync_all();
+            let backup = world.log.clone();
+            world.put_from_cloud("note/a", "outside the subscription");
+            for (receiver, value) in receivers.iter().zip(["first", "second"]) {
+                replace_from_cloud(&mut world, "rule/seat", Some(value));
+                world.sync(*receiver);
+                replace_from_cloud(&mut world, "rule/seat", Some("no store has it"));
+            }
+            match last_step {
+                "erasure" => erase_from_cloud(&mut world, "rule/"),
+                _ => replace_from_cloud(&mut world, "rule/seat", (last_step == "put").then_some("last")),
+            }
+            world.sync(receivers[2]);
+            restore_backup(&mut world, backup);
+            world.send_as_operator(OVERRIDE).unwrap();
+            run_sessions(&mut world, &[&reporters[..], &[LAPTOP]].concat().repeat(3));
+            for index in [LAPTOP, PHONE, WATCH, FOURTH] {
+                let context = format!("device {index}, {last_step}, receivers {receivers:?}, reporters {reporters:?}");
+                let expected = Vec::from_iter((last_step == "put").then_some("last"));
+                assert_eq!(read_values(&world, index, "rule/seat"), expected, "{context}");
+                let item = world.get_store(index).get("rule/seat").unwrap().item;
+                assert!(expected.is_empty() || item.versions.len() == 1, "{context}: {item:?}");
+            }
+        }
+    }
+}
+
+/// The watch returns a value as a copy, and the phone then reports the original.
+#[test]
+fn late_original_shares_the_state_of_its_copy() {
+    for change in ["none", "overwrite", "erasure", "offline overwrite"] {
+        let mut world = create_unheld_world();
+        let backup = world.log.clone();
+        world.put_from_cloud("note/a", "outside the subscription");
+        world.put_from_cloud("rule/seat", "window");
+        [WATCH, PHONE].into_iter().for_each(|index| world.sync(index));
+        restore_backup(&mut world, backup);
+        world.send_as_operator(OVERRIDE).unwrap();
+        run_sessions(&mut world, &[WATCH, LAPTOP]);
+        assert_eq!(read_values(&world, LAPTOP, "rule/seat"), ["window"]);
+        match change {
+            "overwrite" => replace_from_cloud(&mut world, "rule/seat", Some("aisle")),
+            "erasure" => erase_from_cloud(&mut world, "rule/"),
+            "offline overwrite" => _ = put(&world, LAPTOP, "rule/seat", "aisle"),
+            _ => {}
+        }
+        run_sessions(&mut world, &[PHONE, LAPTOP, WATCH, PHONE]);
+        let expected: &[&str] = match change {
+            "none" => &["window"],
+            "erasure" => &[],
+            _ => &["aisle"],
+        };
+        assert_everywhere(&world, "rule/seat", expected);
+        assert_eq!(read_values(&world, LAPTOP, "note/a"), ["outside the subscription"]);
+    }
+}
+
+#[test]
+fn returned_value_survives_a_second_restore_once() {
+    for keeps_copy in [false, true] {
+        let mut world = create_unheld_world();
+        let backup = world.log.clone();
+        world.put_from_cloud("note/a", "outside the subscription");
+        world.put_from_cloud("rule/seat", "window");
+        [WATCH, PHONE].into_iter().for_each(|index| world.sync(index));
+        restore_backup(&mut world, backup.clone());
+        world.send_as_operator(OVERRIDE).unwrap();
+        run_sessions(&mut world, &[WATCH]);
+        let backup = if keeps_copy { world.log.clone() } else { backup };
+        world.put_from_cloud("rule/meal", "fish");
+        run_sessions(&mut world, &[WATCH]);
+        restore_backup(&mut world, backup);
+        world.send_as_operator(OVERRIDE).unwrap();
+        run_sessions(&mut world, &[WATCH, PHONE, LAPTOP].repeat(2));
+        assert_everywhere(&world, "rule/seat", &["window"]);
+        assert_everywhere(&world, "rule/meal", &["fish"]);
+    }
+}
+
+#[test]
+fn erasure_that_only_a_leaf_has_seen_stays_in_effect_outside_its_subscription() {
+    let mut world = create_unheld_world();
+    ["note/a", "other"].into_iter().for_each(|key| world.put_from_cloud(key, "archived"));
+    world.sync_all();
+    let backup = world.log.clone();
+    erase_from_cloud(&mut world, "note/");
+    world.sync(WATCH);
+    restore_backup(&mut world, backup);
+    run_sessions(&mut world, &[LAPTOP, PHONE, WATCH, LAPTOP, PHONE]);
+    for index in [LAPTOP, PHONE] {
+        assert_eq!(world.get_store(index).get("note/a").unwrap().item.versions, []);
+        assert_eq!(read_values(&world, index, "other"), ["archived"]);
+    }
+}
+
+#[test]
+fn leaf_returns_the_value_beside_a_forbidden_write_once() {
+    let mut world = create_unheld_world();
+    world.put_from_cloud("rule/seat", "window");
+    world.sync_all();
+    let backup = world.log.clone();
+    put(&world, PHONE, "rule/seat", "aisle");
+    world.sync_peers(PHONE, WATCH);
+    world.change_membership(membership::Request::RemoveDevice { device: get_device_id(PHONE) });
+    (0..2).for_each(|_| world.sync(WATCH));
+    let read_sorted = |world: &World, index| BTreeSet::from_iter(read_values(world, index, "rule/seat"));
+    let expected = read_sorted(&world, WATCH);
+    assert_eq!(expected.len(), 2);
+    restore_backup(&mut world, backup);
+    run_sessions(&mut world, &[LAPTOP, WATCH, WATCH, LAPTOP]);
+    for index in [LAPTOP, WATCH] {
+        assert_eq!(read_sorted(&world, index), expected);
+        assert_eq!(world.get_store(index).get("rule/seat").unwrap().item.versions.len(), 2);
+    }
 }
 
 /// The restore has lost the enrollment and the payment of a fourth device. The watch knows of it if `informs_watch`.
@@ -158,11 +283,8 @@ fn removal_that_only_a_leaf_knows_of_stays_in_effect() {
     assert_eq!((restore::get_awaited_devices(&mut world.log).unwrap(), world.effects.len()), (None, 0));
 }
 
-/// Known issue, rank 1: A restore without a complete archive loses the write of a lost device. A leaf that has the only
-/// copy drops it.
 #[test]
-#[should_panic(expected = "rule/seat on device")]
-fn known_issue_leaf_does_not_return_the_write_of_a_lost_device() {
+fn leaf_returns_the_write_of_a_lost_device() {
     let mut world = create_unheld_world();
     let backup = world.log.clone();
     put(&world, PHONE, "rule/seat", "aisle");
@@ -173,11 +295,8 @@ fn known_issue_leaf_does_not_return_the_write_of_a_lost_device() {
     assert_everywhere(&world, "rule/seat", &["aisle"]);
 }
 
-/// Known issue, rank 1: A restore without a complete archive loses a leaf's purged delete that no full replica saw. The
-/// deleted value returns.
 #[test]
-#[should_panic(expected = "rule/seat on device")]
-fn known_issue_leaf_does_not_return_its_delete_whose_tombstone_was_purged() {
+fn leaf_returns_its_delete_whose_tombstone_was_purged() {
     let mut world = create_unheld_world();
     put(&world, WATCH, "rule/seat", "aisle");
     world.sync_all();

@@ -231,7 +231,7 @@ fn value_that_another_leaf_did_not_show_and_has_not_overwritten_returns() {
     let count_values = |key| read_values(&world, LAPTOP, key).len();
     assert_eq!(
         (read_values(&world, LAPTOP, "rule/a"), ["note/a", "rule/b"].map(count_values)),
-        (vec!["leaf".into()], [2; 2])
+        (vec!["leaf".into(), "service".into()], [2; 2])
     );
 }
 
@@ -276,7 +276,7 @@ fn damaged_leaf_reports_its_write_that_its_repair_has_downloaded_from_the_lost_l
 }
 
 #[test]
-fn relayed_write_waits_for_its_author_if_the_log_lacks_the_value_that_it_replaces() {
+fn relayed_write_returns_once_if_the_log_lacks_the_value_that_it_replaces() {
     let mut world = create_world_with_two_leaves();
     let backup = world.log.clone();
     // The phone gets no confirmation of its first write, and so is not rewound.
@@ -293,7 +293,7 @@ fn relayed_write_waits_for_its_author_if_the_log_lacks_the_value_that_it_replace
     restore_backup(&mut world, backup);
     world.send_as_operator(OVERRIDE).unwrap();
     world.sync(WATCH);
-    assert!(world.log.get_item("rule/seat").unwrap().is_absent());
+    assert_eq!(read_values(&world, WATCH, "rule/seat"), ["aisle"]);
     [PHONE, LAPTOP, WATCH].into_iter().for_each(|index| world.sync(index));
     assert_everywhere(&world, "rule/seat", &["aisle"]);
 }

@@ -12,8 +12,7 @@ estimates of the last sync's time. One came from the cloud's clock.
 
 **Siblings.** A repair uses the same estimate.
 
-**Remains.** After a reboot, or on another machine, the estimate is the cloud's time. A copy without modification times then passes if its birth
-time, by a slow clock, is at most 1 s after that. This follows from the code, and has no test.
+**After a reboot.** See [the later fix](reboot-and-slow-clock-hide-copied-old-guard.md).
 
 **Test.** `sync_time_within_one_boot_ignores_the_offset_of_the_cloud_clock`.
 

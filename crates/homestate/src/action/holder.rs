@@ -10,6 +10,7 @@ use homestate_core::{
     DeviceId, Position,
     contract::{self, ActionId, Fingerprint, GuardedSpends, Submission},
     escrow::{self, GuardState, GuardedTransfers, HolderId, MAX_GUARDED_COMMITS, MIN_GUARDED_COMMITS},
+    membership::sync_time,
     restore,
     view::ItemView,
 };
@@ -55,11 +56,12 @@ pub(super) struct ClockReading {
 
 impl ClockReading {
     /// Returns the time of the request by the device's wall clock, which also sets the birth times of files. That clock
-    /// shows `wall_time_ms` at `now`. After a reboot only the authority's clock remains as an estimate.
-    fn estimate_wall_time_ms(self, now: BootTime, wall_time_ms: i64) -> i64 {
+    /// shows `wall_time_ms` at `now`. After a reboot it is the authority's clock, or the device's `recorded_sync_ms` if
+    /// that is earlier, because a late estimate hides a copy.
+    fn estimate_wall_time_ms(self, now: BootTime, wall_time_ms: i64, recorded_sync_ms: Option<i64>) -> i64 {
         match now.get_elapsed_ms(self.requested_at) {
             Some(elapsed_ms) => wall_time_ms.saturating_sub_unsigned(elapsed_ms),
-            None => self.cloud_ms.saturating_add_unsigned(CLOCK_MARGIN_MS),
+            None => self.cloud_ms.saturating_add_unsigned(CLOCK_MARGIN_MS).min(recorded_sync_ms.unwrap_or(i64::MAX)),
         }
     }
 }
@@ -83,13 +85,17 @@ pub(super) struct HolderDocument {
 }
 
 impl HolderDocument {
-    fn find_guard(&self, store: &Store, candidates: &Candidates<'_>) -> io::Result<Search> {
-        candidates.find_guard(store, self.id, self.sequence, self.estimate_sync_time_ms(store))
+    fn find_guard(&self, transaction: &mut StoreTransaction<'_>, candidates: &Candidates<'_>) -> io::Result<Search> {
+        let synced_at_ms = self.estimate_sync_time_ms(transaction);
+        candidates.find_guard(transaction.get_store(), self.id, self.sequence, synced_at_ms)
     }
 
-    fn estimate_sync_time_ms(&self, store: &Store) -> Option<i64> {
-        let (reading, clock) = (self.clock_reading?, store.get_clock());
-        Some(reading.estimate_wall_time_ms(clock.get_boot_time(), clock.get_wall_time_ms()))
+    fn estimate_sync_time_ms(&self, transaction: &mut StoreTransaction<'_>) -> Option<i64> {
+        let (reading, device) = (self.clock_reading?, transaction.get_store().get_principal().device);
+        // A damaged store may be unable to read it.
+        let recorded_sync_ms = sync_time::get_sync_time_ms(transaction, device).ok().flatten();
+        let clock = transaction.get_store().get_clock();
+        Some(reading.estimate_wall_time_ms(clock.get_boot_time(), clock.get_wall_time_ms(), recorded_sync_ms))
     }
 }
 
@@ -140,17 +146,19 @@ impl Holder {
     }
 
     /// Returns the wall time of a sync of `holder`, if that is the stored one.
-    pub fn read_sync_time_ms(transaction: &StoreTransaction<'_>, holder: HolderId) -> Result<Option<i64>> {
+    pub fn read_sync_time_ms(transaction: &mut StoreTransaction<'_>, holder: HolderId) -> Result<Option<i64>> {
         let saved = transaction.read_document::<HolderDocument>(DOCUMENT_NAME)?.filter(|saved| saved.id == holder);
-        Ok(saved.and_then(|saved| saved.estimate_sync_time_ms(transaction.get_store())))
+        Ok(saved.and_then(|saved| saved.estimate_sync_time_ms(transaction)))
     }
 
     /// Returns the stored id if its guard belongs to this store. It also works during a repair.
-    pub fn read_guarded_id(transaction: &StoreTransaction<'_>) -> Result<Option<HolderId>> {
+    pub fn read_guarded_id(transaction: &mut StoreTransaction<'_>) -> Result<Option<HolderId>> {
         let store = transaction.get_store();
         let candidates = Candidates::load(transaction, &*store.actions.guard)?;
-        let has_guard = |saved: &HolderDocument| matches!(saved.find_guard(store, &candidates), Ok(Search::Found(..)));
-        Ok(transaction.read_document(DOCUMENT_NAME)?.filter(has_guard).map(|saved| saved.id))
+        let saved = transaction.read_document(DOCUMENT_NAME)?;
+        let has_guard =
+            |saved: &HolderDocument| matches!(saved.find_guard(transaction, &candidates), Ok(Search::Found(..)));
+        Ok(saved.filter(has_guard).map(|saved| saved.id))
     }
 
     /// Compares the store with its guard.
@@ -679,14 +687,13 @@ fn find_holder(
     replaced: &mut Option<ReplacedHolder>,
 ) -> Result<(HolderDocument, GuardLocation, GuardState)> {
     let Some(saved) = saved else { return create_holder(transaction, candidates, None) };
-    let store = transaction.get_store();
-    let current = saved.find_guard(store, candidates)?;
+    let current = saved.find_guard(transaction, candidates)?;
     if let Some(ReplacedHolder { document, is_guard_damaged: false }) = replaced
         && match &current {
             Search::Found(_, guarded) => is_successor_unused(transaction, saved.id, guarded)?,
             Search::Lost { .. } => true,
         }
-        && let Search::Found(location, guarded) = document.find_guard(store, candidates)?
+        && let Search::Found(location, guarded) = document.find_guard(transaction, candidates)?
     {
         // A successor that has not synchronized has run nothing, and has no money.
         let document = HolderDocument { is_removed: saved.is_removed, ..document.clone() };
@@ -743,7 +750,15 @@ mod tests {
     fn sync_time_within_one_boot_ignores_the_offset_of_the_cloud_clock() {
         let [requested_at, now] = [1_000, 3_000].map(|uptime_ms| BootTime { boot_id: 1, uptime_ms });
         for cloud_ms in [40_000, 100_000, 160_000] {
-            assert_eq!(ClockReading { cloud_ms, requested_at }.estimate_wall_time_ms(now, 102_000), 100_000);
+            assert_eq!(ClockReading { cloud_ms, requested_at }.estimate_wall_time_ms(now, 102_000, None), 100_000);
         }
+    }
+
+    #[test]
+    fn sync_time_after_a_reboot_is_by_the_slower_clock() {
+        let [requested_at, now] = [1, 2].map(|boot_id| BootTime { boot_id, uptime_ms: 1_000 });
+        let estimate_time_ms =
+            |cloud_ms| ClockReading { cloud_ms, requested_at }.estimate_wall_time_ms(now, 102_000, Some(100_000));
+        assert_eq!([40_000, 160_000].map(estimate_time_ms), [41_000, 100_000]);
     }
 }

@@ -114,7 +114,7 @@ pub(crate) fn read_holder_id(transaction: &StoreTransaction<'_>) -> Result<Optio
 }
 
 /// As [`read_holder_id`], but returns `None` for a store that may be a copy.
-pub(crate) fn read_guarded_holder_id(transaction: &StoreTransaction<'_>) -> Result<Option<HolderId>> {
+pub(crate) fn read_guarded_holder_id(transaction: &mut StoreTransaction<'_>) -> Result<Option<HolderId>> {
     super::holder::Holder::read_guarded_id(transaction)
 }
 

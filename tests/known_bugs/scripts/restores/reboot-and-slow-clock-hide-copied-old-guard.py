@@ -1,5 +1,3 @@
-# Known issue, rank 1: After a reboot, a slow clock hides a `cp -r` copy of a guard of 0.3.0, so its share is spent
-# twice.
 """The clock of a device of 0.3.0 is a minute behind the cloud's. The device syncs, and its home directory is
 migrated with `cp -r`. After a reboot both stores are upgraded, and each spends the share offline. The total must not
 exceed the escrow. Needs HOMESTATE_0_3_0 and libfaketime.

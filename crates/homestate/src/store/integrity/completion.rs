@@ -192,7 +192,8 @@ pub(super) fn advance_repair(transaction: &mut StoreTransaction<'_>, is_cloud_se
     if losses.write_count > 0 || losses.is_incomplete {
         write_sync_time(transaction)?;
     }
-    answer_sync_requests(transaction, read_guarded_holder_id(transaction)?)?;
+    let holder = read_guarded_holder_id(transaction)?;
+    answer_sync_requests(transaction, holder)?;
     former_log::delete_documents(transaction.connection)?;
     transaction.delete_document(AWAITED_DOCUMENT)?;
     transaction.write_document(LOSSES_DOCUMENT, &losses)?;
@@ -234,7 +235,8 @@ fn await_devices(
         write_sync_time(transaction)?;
     }
     // Two damaged stores may wait for each other.
-    answer_sync_requests(transaction, read_guarded_holder_id(transaction)?)?;
+    let holder = read_guarded_holder_id(transaction)?;
+    answer_sync_requests(transaction, holder)?;
     request_syncs(transaction, devices, &mut arrivals)?;
     plan_request(transaction, devices, &arrivals)?.map_or(Ok(()), |request| save_request(transaction, &request))?;
     update_document(transaction, arrivals::DOCUMENT_NAME, &arrivals)?;

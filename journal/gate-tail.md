@@ -95,3 +95,9 @@ yes, and otherwise no.** The million's run had other machines and older code, so
 steal time, up to 68%, and during the return the servers' sync latency rose tenfold. So the suspect is the handover for a slow disk or a lossy link, which is not paced and does not ask whether
 the recipient is busier. That build did not log a handover's figures, so this is not confirmed. A node now does. The return also restarts 20,000 to 40,000 sessions a second, since every node gets one shard a second.
 Not tried: pacing those handovers, and a limit for the whole cluster on returns.
+
+## The second attempt
+
+**The question for several machines: which rule starts the needless transfers, and where do the slowest gate requests wait?** The
+figures that a node now logs at a handover answer the first. One machine has no tunnel and no steal time, and relayed sessions get no delay there.
+A third of the million is the smallest size that has shown the waits. After the changes, the question is whether the million meets the targets.

@@ -22,10 +22,10 @@ flood of `LeaderReplaced` costs one message per pair of peers and failure; with 
 
 | Failure | Response |
 |---|---|
-| A slow disk: 8 syncs in a row over 15 ms, or one over 500 ms | The node hands over its leaderships, if it is 4 times worse than a peer. |
-| A round trip to the nearest other zone above 50 ms for 1.4 s | The same. One to another [region](../docs/regions.md) counts 116 ms less. |
+| A slow disk: 8 syncs in a row over 15 ms, or one over 500 ms | The node hands over its leaderships, if it is 4 times worse than a peer after two round trips to that peer are subtracted. It hands over one a second at 15 ms, more as the syncs take longer, and all at once from 150 ms. |
+| A round trip to the nearest other zone above 50 ms for 1.4 s | All at once. One to another [region](../docs/regions.md) counts 116 ms less. |
 | 7 packet losses to most peers in 10 s, an unreachable device port, or a [full disk](../docs/operations.md#quotas-and-full-disks) | The same. A full node accepts no entries. |
-| The link to one voter is cut for 1 s | Leadership moves to a voter that reaches both. |
+| The link to one voter is cut for 1 s | Leadership moves to a voter that reaches both, unless that voter has regained it within the 4.2 s that a reconnection may take. |
 
 ## Heartbeats and the return of leadership
 

@@ -8,6 +8,8 @@ use crate::{Error, Result};
 pub(crate) const MAX_ENTRY_BYTES: usize = 32 << 20;
 /// The connections to an unreachable peer are replaced after every this many peer timeouts.
 pub(crate) const RECONNECT_TIMEOUT_COUNT: u64 = 10;
+/// A running node connects to a peer whose host has returned within this many.
+pub(crate) const MAX_RECONNECT_TIMEOUT_COUNT: u64 = RECONNECT_TIMEOUT_COUNT + 2;
 
 /// The defaults suit round trips of up to 100 ms between nodes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,7 +46,8 @@ pub struct Options {
     pub snapshot_bytes_per_second: u64,
     /// The snapshots that the node sends at once, and that it receives at once.
     pub max_snapshot_count: usize,
-    /// A node whose WAL syncs persistently take longer, and 4 times as long as a peer's, gives up leadership.
+    /// A node whose WAL syncs persistently take longer, and 4 times as long as a peer's, gives up leadership. Two
+    /// round trips to that peer are subtracted first.
     pub slow_sync_ms: u64,
     /// A node whose round trip to the nearest other zone is persistently longer, and 4 times a peer's, gives up leadership.
     pub slow_round_trip_ms: u64,
@@ -63,7 +66,7 @@ pub struct Options {
 impl Options {
     /// The time within which a running node connects to a peer whose host has returned.
     pub fn get_max_reconnect_delay_ms(&self) -> u64 {
-        (RECONNECT_TIMEOUT_COUNT + 2) * self.peer_timeout_ms
+        MAX_RECONNECT_TIMEOUT_COUNT * self.peer_timeout_ms
     }
 
     pub fn validate(&self) -> Result<()> {

@@ -6,7 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::{Header, Lane, Time, packet_loss::PacketLoss, round_trip::RoundTrip, transit::Transit};
-use crate::{ClusterMap, NodeId, NodeInfo, options::RECONNECT_TIMEOUT_COUNT};
+use crate::{
+    ClusterMap, NodeId, NodeInfo,
+    options::{MAX_RECONNECT_TIMEOUT_COUNT, RECONNECT_TIMEOUT_COUNT},
+};
 
 /// A peer that is not needed is forgotten after this many peer timeouts of silence.
 const EXPIRY_TIMEOUT_COUNT: u64 = 10;
@@ -38,6 +41,10 @@ pub(super) struct Peer {
     has_stalled_again: bool,
     /// It has stalled, and so has another peer at another time. One node or zone that stalls is no congestion.
     is_congested: bool,
+    /// The bits that have left its [`Header::lost_peer_bits`] so recently that this node may not have reconnected yet.
+    pub regained_peer_bits: u64,
+    /// For how much longer they count, in the time of `silence_ms`.
+    regain_memory_ms: u64,
     /// For how long its headers have reported a full disk.
     pub disk_full_ms: u64,
     /// The peer's wall clock minus this node's monotonic clock.
@@ -203,6 +210,11 @@ impl Peers {
         if header.packet_number > 0 {
             peer.packet_loss.record_packet(header.packet_number, header.sent_ms, time.monotonic_ms);
         }
+        let regained_bits = peer.header.lost_peer_bits & !header.lost_peer_bits;
+        if regained_bits != 0 {
+            peer.regained_peer_bits |= regained_bits;
+            peer.regain_memory_ms = MAX_RECONNECT_TIMEOUT_COUNT * self.timeout_ms;
+        }
         let was_reachable = !peer.is_unreachable;
         if !was_reachable || peer.header.boot_id != header.boot_id {
             peer.reachable_since_ms = time.monotonic_ms;
@@ -287,6 +299,8 @@ impl Peers {
             peer.silence_ms += elapsed_ms;
             peer.transit.advance_time(elapsed_ms);
             peer.stall_memory_ms = peer.stall_memory_ms.saturating_sub(elapsed_ms);
+            peer.regain_memory_ms = peer.regain_memory_ms.saturating_sub(elapsed_ms);
+            peer.regained_peer_bits = if peer.regain_memory_ms > 0 { peer.regained_peer_bits } else { 0 };
             peer.is_congested = is_congested && peer.stall_memory_ms > 0;
             peer.unreachable_ms = if peer.is_unreachable { peer.unreachable_ms + elapsed_ms } else { 0 };
             peer.disk_full_ms = if peer.header.is_disk_full { peer.disk_full_ms + elapsed_ms } else { 0 };

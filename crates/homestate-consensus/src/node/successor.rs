@@ -12,8 +12,17 @@ pub(super) const MAX_LOSS_COUNT: u64 = 6;
 
 pub(super) struct Successor {
     pub voter: ReplicaId,
+    pub reason: Reason,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Reason {
+    /// The placement prefers the successor.
+    Placement,
+    /// The current leader's disk is much slower than the successor's, which may be a short burst of writes.
+    SlowDisk,
     /// The current leader is unfit to lead.
-    pub is_urgent: bool,
+    Unfit,
 }
 
 /// The nodes of the preferred zones come first. A voter that is no target counts if it is in such a zone and cannot
@@ -45,16 +54,17 @@ pub(super) fn select_successor(leader: &Replica, targets: &[NodeId], context: &C
         leader.membership.iter_full_voters().filter(|voter| *voter != leader.id && leader.is_member_ready(*voter));
     if leader.is_witness {
         let voter = ready.min_by_key(|voter| (!accepts_leadership(*voter), get_rank(*voter)))?;
-        return Some(Successor { voter, is_urgent: true });
+        return Some(Successor { voter, reason: Reason::Unfit });
     }
     let is_fit = context.accepts_leadership() && context.wal.get_latency_ms(context.get_now_ms()) < STALL_TIMEOUT_MS;
     let evaluate = |voter: ReplicaId| {
-        let Comparison { is_healthy, is_urgent } = compare_health(leader, voter.get_node(), context);
+        let Comparison { is_healthy, reason } = compare_health(leader, voter.get_node(), context);
+        let is_urgent = reason != Reason::Placement;
         // Only the next leader can remove this one, so it takes over however slow it is, and then keeps the shard.
         let may_replace = is_healthy || surplus == [leader.id] && leader.can_member_append(voter, context);
         let is_leaving = surplus.contains(&voter) && planner.may_remove_surplus_voter(voter) && is_fit;
         (!is_leaving && (is_urgent || may_replace && get_rank(voter) < get_rank(leader.id)))
-            .then_some((!is_urgent && !is_healthy, Successor { voter, is_urgent }))
+            .then_some((!is_urgent && !is_healthy, Successor { voter, reason }))
     };
     let candidates = ready.filter(|voter| accepts_leadership(*voter)).filter_map(evaluate);
     candidates.min_by_key(|(is_slow, next)| (*is_slow, get_rank(next.voter))).map(|(_, next)| next)
@@ -64,8 +74,8 @@ pub(super) fn select_successor(leader: &Replica, targets: &[NodeId], context: &C
 struct Comparison {
     /// The peer is not much worse than this node.
     is_healthy: bool,
-    /// This node is much worse than the peer.
-    is_urgent: bool,
+    /// Any other than [`Reason::Placement`] means that this node is much worse than the peer.
+    reason: Reason,
 }
 
 fn compare_health(leader: &Replica, node: NodeId, context: &Context) -> Comparison {
@@ -82,10 +92,11 @@ fn compare_health(leader: &Replica, node: NodeId, context: &Context) -> Comparis
     let (lost_count, own_lost_count) =
         (count_lost_members(header.lost_peer_bits), count_lost_members(peers.lost_peer_bits));
     // By then the peer would have reported a dead node as lost, unless it has only just started. A lossy node's links fail
-    // at random.
+    // at random. After an outage, the links to a member return at different times.
     let cut_ms = 3 * context.options.peer_timeout_ms;
+    let recently_lost_bits = header.lost_peer_bits | peers.table.get(&node).map_or(0, |peer| peer.regained_peer_bits);
     let is_reached_only_by_peer = |member: NodeId| {
-        header.lost_peer_bits & get_peer_bit(member) == 0
+        recently_lost_bits & get_peer_bit(member) == 0
             && peers.table.get(&member).is_some_and(|peer| {
                 peer.silence_ms >= cut_ms + peer.get_extension_ms(context.options.peer_timeout_ms)
                     && peer.header.loss_count <= MAX_LOSS_COUNT
@@ -106,18 +117,25 @@ fn compare_health(leader: &Replica, node: NodeId, context: &Context) -> Comparis
     let (has_space, is_full) = (header.disk_allowance_bytes != Some(0), context.disk_allowance_bytes == Some(0));
     let is_healthy =
         is_good_enough(own_latency_ms, header.sync_latency_ms, slow_ms) && has_good_network && (has_space || is_full);
-    let is_urgent = is_worse(own_latency_ms, header.last_sync_ms, slow_ms)
-        || has_better_network && is_healthy
+    // The leader syncs while its append travels, and after a handover its sessions' relays add a second round trip.
+    let has_slower_disk =
+        is_worse(own_latency_ms.saturating_sub(2 * peers.get_round_trip_ms(node)), header.last_sync_ms, slow_ms);
+    let is_unfit = has_better_network && is_healthy
         || context.usable_disk_bytes == 0 && is_full && has_space
         || !context.accepts_leadership();
-    match (context.reaches_archive, header.reaches_archive) {
+    let (is_healthy, is_unfit, has_slower_disk) = match (context.reaches_archive, header.reaches_archive) {
         (Some(false), Some(true)) => {
-            Comparison { is_healthy, is_urgent: is_urgent || header.sync_latency_ms < STALL_TIMEOUT_MS }
+            (is_healthy, is_unfit || header.sync_latency_ms < STALL_TIMEOUT_MS, has_slower_disk)
         }
-        (None | Some(true), Some(false)) => Comparison {
-            is_healthy: false,
-            is_urgent: !context.accepts_leadership() || own_latency_ms >= STALL_TIMEOUT_MS,
-        },
-        _ => Comparison { is_healthy, is_urgent },
-    }
+        (None | Some(true), Some(false)) => {
+            (false, !context.accepts_leadership() || own_latency_ms >= STALL_TIMEOUT_MS, false)
+        }
+        _ => (is_healthy, is_unfit, has_slower_disk),
+    };
+    let reason = match (is_unfit, has_slower_disk) {
+        (true, _) => Reason::Unfit,
+        (false, true) => Reason::SlowDisk,
+        (false, false) => Reason::Placement,
+    };
+    Comparison { is_healthy, reason }
 }

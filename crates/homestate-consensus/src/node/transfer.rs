@@ -3,7 +3,7 @@
 use super::{
     context::Context,
     replica::Replica,
-    successor::{Successor, select_successor},
+    successor::{Reason, Successor, select_successor},
 };
 use crate::{Error, NodeId, ReplicaId, Result, ShardId};
 
@@ -17,11 +17,32 @@ pub(super) struct Transfer {
     started_ms: u64,
 }
 
+fn get_return_interval_ms(context: &Context) -> u64 {
+    if context.get_now_ms() - context.started_ms < STARTUP_MS { 0 } else { context.options.leader_return_interval_ms }
+}
+
+/// Returns the least time between this node's transfers for `reason`. It restarts and relays the sessions of each shard
+/// that leaves, which loads it more than the recipient.
+fn get_pause_ms(reason: Reason, context: &Context) -> u64 {
+    let interval_ms = get_return_interval_ms(context);
+    match reason {
+        // Two shards that return to different nodes fit into one turn.
+        Reason::Placement => interval_ms.max(context.options.tick_interval_ms) / 2,
+        // A burst that barely slows the disk ends before most shards have left, and a stalled disk loses all at once.
+        Reason::SlowDisk => {
+            let latency_ms = context.wal.get_latency_ms(context.get_now_ms()).max(1);
+            let pause_ms = interval_ms.saturating_mul(context.options.slow_sync_ms) / latency_ms;
+            if pause_ms < context.options.tick_interval_ms { 0 } else { pause_ms }
+        }
+        Reason::Unfit => 0,
+    }
+}
+
 /// The shards that prefer `node` return to it one at a time, in turn. Their leaders agree on the turns without messages,
 /// because they all saw the node become reachable at about the same time.
 fn is_return_due(shard: ShardId, node: NodeId, context: &mut Context) -> bool {
-    let (now_ms, interval_ms) = (context.get_now_ms(), context.options.leader_return_interval_ms);
-    if interval_ms == 0 || now_ms - context.started_ms < STARTUP_MS {
+    let (now_ms, interval_ms) = (context.get_now_ms(), get_return_interval_ms(context));
+    if interval_ms == 0 {
         return true;
     }
     let Some((index, turn_count)) = context.placement.find_turn(&context.map, shard, node) else { return true };
@@ -35,7 +56,7 @@ pub(super) fn start_due_transfer(
     is_map_current: bool,
     context: &mut Context,
 ) -> bool {
-    let Some(Successor { voter, is_urgent }) = select_successor(leader, targets, context) else { return false };
+    let Some(Successor { voter, reason }) = select_successor(leader, targets, context) else { return false };
     let (now_ms, node, delay_ms) = (context.get_now_ms(), voter.get_node(), context.options.leader_return_delay_ms);
     let leadership = leader.leadership.as_ref().expect("checked by the caller");
     let is_stable = leadership.ready_since_ms.is_some_and(|since_ms| now_ms - since_ms >= delay_ms)
@@ -45,8 +66,10 @@ pub(super) fn start_due_transfer(
         // A return would stop the shard for several round trips, and add to the congestion.
         && leader.find_longest_round_trip_ms(context) < context.options.peer_timeout_ms
         && context.peers.get_header(node).map_version == context.map.version;
+    let (is_urgent, pause_ms) = (reason != Reason::Placement, get_pause_ms(reason, context));
     let is_due = (now_ms >= leadership.next_transfer_ms || leader.is_witness)
-        && (is_urgent || is_stable && now_ms >= context.next_transfer_ms && is_return_due(leader.shard, node, context));
+        && (pause_ms == 0 || now_ms >= context.next_transfer_ms)
+        && (is_urgent || is_stable && is_return_due(leader.shard, node, context));
     if is_due && is_urgent && context.accepts_leadership() && !leader.is_witness {
         tracing::info!(
             shard = leader.shard,
@@ -58,7 +81,7 @@ pub(super) fn start_due_transfer(
         );
     }
     if is_due {
-        context.next_transfer_ms = now_ms + context.options.tick_interval_ms / 2;
+        context.next_transfer_ms = now_ms + pause_ms;
         start_transfer(leader, voter, context);
     }
     is_due

@@ -136,6 +136,55 @@ fn catch_up_of_a_returning_region_causes_no_failover() {
 }
 
 #[test]
+fn links_that_return_at_different_times_move_no_leader_between_the_other_regions() {
+    let mut regional = RegionalWorld::start(9, 81, 5_000);
+    regional.run_for(2_000);
+    regional.lose_region(15_000);
+    let list_leaders = |world: &World| Vec::from_iter((0..81).map(|shard| world.get_leader(shard).node));
+    let previous_leaders = list_leaders(&regional.world);
+    regional.world.network.blocked.retain(|(from, to)| [from, to].iter().any(|node| get_region(**node, 9) == 1));
+    regional.run_for(3_000);
+    let leaders = previous_leaders.iter().zip(list_leaders(&regional.world));
+    let moves = Vec::from_iter(leaders.filter(|(previous, current)| current != *previous && *current > 3));
+    assert_eq!(moves, []);
+    // A link that stays cut still moves the leaders to the region that reaches both ends.
+    regional.run_for(10_000);
+    let leaders = list_leaders(&regional.world);
+    assert!(leaders.iter().all(|node| get_region(*node, 9) == 2), "{leaders:?}");
+}
+
+#[test]
+fn disk_that_is_faster_than_the_way_to_another_region_keeps_its_leaders() {
+    let mut regional = RegionalWorld::start(9, 81, 200);
+    regional.run_for(10_000);
+    regional.world.get_machine(4).sync_delay_ms = 40;
+    assert_eq!(regional.run_for(5_000).term_count, 0);
+    regional.world.get_machine(4).sync_delay_ms = 300;
+    regional.run_for(5_000);
+    assert!((0..81).all(|shard| regional.world.get_leader(shard).node != 4));
+}
+
+#[test]
+fn short_burst_of_slow_syncs_moves_few_shards() {
+    let mut world = World::start(1, 3, 36, Options::default());
+    world.run_for(15_000);
+    let list_led_shards = |world: &World| Vec::from_iter((0..36).filter(|shard| world.get_leader(*shard).node == 1));
+    let shards = list_led_shards(&world);
+    let run_load = |world: &mut World, duration_ms| {
+        let end_ms = world.now_ms + duration_ms;
+        while world.now_ms < end_ms {
+            shards.iter().for_each(|shard| _ = world.commit_entry(*shard, 8));
+        }
+    };
+    world.get_machine(1).sync_delay_ms = 20;
+    run_load(&mut world, 1_000);
+    let led_count = list_led_shards(&world).len();
+    assert!(led_count + 2 >= shards.len(), "{led_count} of {} shards", shards.len());
+    run_load(&mut world, 10_000);
+    assert_eq!(list_led_shards(&world).len(), 0);
+}
+
+#[test]
 fn queued_catch_up_is_sent_at_once_when_the_quorum_needs_its_follower() {
     const SHARD_COUNT: u32 = 96;
     let mut world = World::start(1, 3, SHARD_COUNT, Options::default());

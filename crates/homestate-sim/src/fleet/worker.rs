@@ -30,6 +30,8 @@ use super::{
 
 /// The households that connect at once before the start.
 const CONNECT_CONCURRENCY: usize = 96;
+/// The time between two light households' connections. Handshakes that queue in the worker would count as round trips.
+const LIGHT_CONNECT_INTERVAL: Duration = Duration::from_millis(10);
 /// The light households that all workers together set up or verify at once. Each has one HTTP connection to a server.
 const LIGHT_CONCURRENCY_PER_SERVER: usize = 32;
 /// For stores on a disk. In memory they never wait, and more threads would only take turns with cold caches.
@@ -198,8 +200,17 @@ impl Worker<'_> {
         let connects =
             run_jobs(households.clone(), CONNECT_CONCURRENCY, |household| household.connect_online_devices());
         let light_households = self.light_households.clone();
-        let light_connects =
-            run_jobs(light_households.clone(), 4 * CONNECT_CONCURRENCY, LightHousehold::connect_online_devices);
+        let is_online = |household: &LightHousehold| household.plan.devices.iter().any(|plan| !plan.is_offline_at(0.0));
+        let online_count = light_households.iter().filter(|household| is_online(household)).count().max(1);
+        let interval = LIGHT_CONNECT_INTERVAL.min(Duration::from_secs_f64(CONNECT_LEAD_S / 2.0 / online_count as f64));
+        let scheduled_households = light_households.iter().scan(tokio::time::Instant::now(), |time, household| {
+            *time += if is_online(household) { interval } else { Duration::ZERO };
+            Some((*time, household.clone()))
+        });
+        let light_connects = run_jobs(scheduled_households, 4 * CONNECT_CONCURRENCY, |(time, household)| async move {
+            tokio::time::sleep_until(time).await;
+            household.connect_online_devices().await
+        });
         tokio::try_join!(connects, light_connects).context("connecting the online devices")?;
         if timeline.get_time_s() > 0.0 {
             self.result.notes.push("some online devices connected after 0 s".to_owned());

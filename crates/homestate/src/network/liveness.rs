@@ -52,7 +52,10 @@ pub enum IdleMode {
 pub struct Liveness {
     pub idle_mode: IdleMode,
     heartbeat_time: Instant,
+    /// The handshake's, or the shortest exchange since. A waking radio or a full queue may have delayed the handshake.
     round_trip: Duration,
+    /// While the other side owes an answer: when that began, and the last input since.
+    exchange_times: (Instant, Option<Instant>),
     keepalive_interval: Duration,
     delay_factor: u32,
     /// When `delay_factor` last changed.
@@ -78,6 +81,7 @@ impl Liveness {
             idle_mode: IdleMode::Pings,
             heartbeat_time: now,
             round_trip,
+            exchange_times: (now, None),
             keepalive_interval,
             delay_factor: 1,
             factor_change_time: now,
@@ -94,6 +98,7 @@ impl Liveness {
     /// Awaits the first answer of a new session on the same connection.
     pub fn restart(&mut self, now: Instant) {
         (self.is_awaiting_reply, self.silent_since, self.upload_end, self.timeout_count) = (true, now, now, 0);
+        self.exchange_times = (now, None);
     }
 
     /// Reports whether the silence has caused a [`TimeoutAction::Hedge`].
@@ -114,7 +119,7 @@ impl Liveness {
         if self.timeout_count > 0 {
             self.double_delays(self.delay_factor, now);
         }
-        (self.silent_since, self.timeout_count) = (now, 0);
+        (self.silent_since, self.timeout_count, self.exchange_times.1) = (now, 0, Some(now));
     }
 
     pub fn record_message(&mut self, message: &Message, now: Instant) {
@@ -153,8 +158,11 @@ impl Liveness {
     pub fn record_step(&mut self, sent_bytes: usize, is_awaiting_reply: bool, now: Instant) {
         if !is_awaiting_reply {
             (self.upload_end, self.is_transfer_slow) = (now, false);
+            if let (true, (start, Some(end))) = (self.is_awaiting_reply, self.exchange_times) {
+                self.round_trip = self.round_trip.min(end - start).max(MIN_ROUND_TRIP);
+            }
         } else if !self.is_awaiting_reply {
-            self.silent_since = now;
+            (self.silent_since, self.exchange_times) = (now, (now, None));
             let halving_count = (now - self.factor_change_time).as_secs() / DELAY_HALF_LIFE.as_secs();
             if halving_count > 0 {
                 self.delay_factor = (self.delay_factor >> halving_count.min(8)).max(1);
@@ -232,6 +240,23 @@ mod tests {
         assert_eq!(liveness.get_timeout(), (start + Duration::from_millis(2000 + 400 + 2 * 150), TimeoutAction::Probe));
         liveness.record_step(0, false, start);
         assert_eq!(liveness.get_timeout(), (start + keepalive_interval, TimeoutAction::Probe));
+    }
+
+    #[test]
+    fn a_fast_exchange_corrects_the_round_trip_of_a_delayed_handshake() {
+        let start = Instant::now();
+        let get_time = |time_ms| start + Duration::from_millis(time_ms);
+        let mut liveness = Liveness::new(Duration::from_millis(400), Duration::from_secs(60), start);
+        // The input at 1,001 ms is a push, and that at 2,000 ms is outside any exchange.
+        for (start_ms, input_times_ms) in [(0, &[450][..]), (1_000, &[1_001, 1_040]), (3_000, &[3_120])] {
+            liveness.record_step(100, true, get_time(start_ms));
+            input_times_ms.iter().for_each(|time_ms| liveness.record_input(get_time(*time_ms)));
+            liveness.record_step(0, false, get_time(start_ms + 500));
+            liveness.record_input(get_time(start_ms + 1_000));
+            liveness.record_step(0, false, get_time(start_ms + 1_000));
+        }
+        liveness.record_step(100, true, get_time(5_000));
+        assert_eq!(liveness.get_timeout(), (get_time(5_150), TimeoutAction::Probe));
     }
 
     #[test]

@@ -37,6 +37,9 @@ pub struct CertificateAuthority {
     node_key: DeviceKey,
     certificate_pem: String,
     device_issuer: DeviceIssuer,
+    /// False if release 0.4.0 or earlier generated `device_issuer`. Those kept no record of a replacement.
+    #[serde(default)]
+    is_issuer_tracked: bool,
 }
 
 /// Signs device certificates only. Store it with mode 0600.
@@ -51,12 +54,21 @@ impl CertificateAuthority {
         let node_key = DeviceKey::generate()?;
         let node_root = build_authority_parameters(NODE_ISSUER_NAME).self_signed(&node_key.parse_key_pair()?)?;
         let device_issuer = DeviceIssuer::generate(Anchor::from_certificate(node_root.der())?)?;
-        Ok(Self { node_key, certificate_pem: node_root.pem(), device_issuer })
+        Ok(Self { node_key, certificate_pem: node_root.pem(), device_issuer, is_issuer_tracked: true })
     }
 
     /// Returns this authority with a new key for device certificates. Node certificates stay valid.
     pub fn replace_device_issuer(self) -> Result<Self> {
-        Ok(Self { device_issuer: DeviceIssuer::generate(self.trust_root().nodes.clone())?, ..self })
+        Ok(Self {
+            device_issuer: DeviceIssuer::generate(self.trust_root().nodes.clone())?,
+            is_issuer_tracked: true,
+            ..self
+        })
+    }
+
+    /// Reports whether a cluster that has replaced the device issuer lists it as replaced.
+    pub fn is_issuer_tracked(&self) -> bool {
+        self.is_issuer_tracked
     }
 
     /// Returns a secret that only the holder of this authority has, and that differs for each `label`. It never changes.

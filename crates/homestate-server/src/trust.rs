@@ -34,9 +34,9 @@ pub(crate) fn compute_fingerprint(trust_root: &TrustRoot) -> String {
 }
 
 /// Returns `None` until the operator has set an issuer.
-pub(crate) fn find_issuer_fingerprint(map: &ClusterMap) -> Option<String> {
+pub(crate) fn find_trust_root(map: &ClusterMap) -> Option<TrustRoot> {
     let IssuerRecord(issuer) = system::decode_value(map.records.get(DEVICE_ISSUER_RECORD)?).ok()?;
-    Some(compute_fingerprint(issuer.trust_root()))
+    Some(issuer.trust_root().clone())
 }
 
 /// Returns the change that sets the credential `key` to `value`, and retires the credentials `replaced_ids`.

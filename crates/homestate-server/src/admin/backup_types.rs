@@ -61,6 +61,15 @@ pub struct SealedDirectory {
     pub ciphertext_base64: String,
 }
 
+/// What a location shows of the cluster's device issuer.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
+pub struct StoredIssuer {
+    /// Null unless a cluster of release 0.5.0 or later has archived it.
+    #[schemars(with = "Option<serde_json::Value>")]
+    pub trust_root: Option<homestate_net::TrustRoot>,
+    pub sealed_directory: Option<SealedDirectory>,
+}
+
 /// A backup or restore in progress. Pass it unchanged to the step of each shard.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]

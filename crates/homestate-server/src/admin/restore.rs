@@ -41,6 +41,18 @@ use crate::{
 
 type Records = BTreeMap<String, Vec<u8>>;
 
+/// The restore itself reports damaged settings.
+pub async fn read_stored_issuer(
+    JsonBody(BackupLocation { location }): JsonBody<BackupLocation>,
+) -> NodeResult<Json<StoredIssuer>> {
+    let stored = read_stored_state(&open_responsive_repository(&location).await?, true).await?;
+    let convert = |(_, state): (u64, ClusterState)| StoredIssuer {
+        trust_root: state.get_trust_root(),
+        sealed_directory: state.get_sealed_directory(),
+    };
+    Ok(Json(stored.map(convert).unwrap_or_default()))
+}
+
 /// Gives the cluster the backup's shards and, for a whole restore, an archive and the settings that it lacks.
 pub async fn start_restore(
     State(node): State<Arc<Node>>,

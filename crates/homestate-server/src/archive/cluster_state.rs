@@ -10,6 +10,7 @@ use homestate_consensus::{
     placement::{PLACEMENTS_RECORD, Placements},
 };
 use homestate_core::system::{self, SystemValue};
+use homestate_net::TrustRoot;
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -25,13 +26,20 @@ use crate::{
     admin::SealedDirectory,
     credentials::{ADMIN_TOKEN_FILE, Api, PROVISIONING_TOKEN_FILE, SERVICE_TOKEN_FILE, TokenHash},
     sign_in::{SIGN_IN_RECORD, SetAuth, get_auth_setting},
-    trust::{TokensRecord, format_retired_key},
+    trust::{TokensRecord, compute_fingerprint, find_trust_root, format_retired_key},
 };
 
 /// A state has them beside the merged settings. A restore has a rule of its own for each.
 const DESCRIPTIVE_RECORDS: [&str; 4] = [LINEAGE_RECORD, ADMIN_TOKEN_FILE, SERVICE_TOKEN_FILE, PLACEMENTS_RECORD];
 const RECOVERY_RECORD: &str = "settings_recovery";
+/// Only in a stored state, once the operator has set a device issuer. Release 0.4.0 and earlier wrote none.
+const TRUST_ROOT_RECORD: &str = "trust_root";
 const MAX_MERGE_ATTEMPT_COUNT: usize = 8;
+
+#[derive(Serialize, Deserialize)]
+struct TrustRootRecord(TrustRoot);
+
+impl SystemValue for TrustRootRecord {}
 
 /// The last recovery of the settings.
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -81,8 +89,14 @@ impl ClusterState {
         has_other_tokens(&self.records, api, &TokenHash::compute(token.as_bytes()))
     }
 
-    pub fn is_issuer_replaced(&self, fingerprint: &str) -> bool {
-        self.records.contains_key(&format_retired_key(fingerprint))
+    pub fn get_trust_root(&self) -> Option<TrustRoot> {
+        decode_record(&self.records, TRUST_ROOT_RECORD).map(|TrustRootRecord(trust_root)| trust_root)
+    }
+
+    /// `trust_root` is one that the cluster has had.
+    pub fn is_issuer_replaced(&self, trust_root: &TrustRoot) -> bool {
+        self.records.contains_key(&format_retired_key(&compute_fingerprint(trust_root)))
+            || self.get_trust_root().is_some_and(|current| current != *trust_root)
     }
 }
 
@@ -135,8 +149,9 @@ pub(crate) async fn encode_cluster_state(node: &Node) -> NodeResult<(u64, Bytes)
             decode_record(&map.records, api.get_token_file()).map_or(Vec::new(), |TokensRecord(hashes)| hashes);
         accepted.iter().for_each(|hash| _ = records.remove(&format_retired_key(hash.as_str())));
     }
-    if let Some(fingerprint) = crate::trust::find_issuer_fingerprint(&map) {
-        records.remove(&format_retired_key(&fingerprint));
+    if let Some(trust_root) = find_trust_root(&map) {
+        records.remove(&format_retired_key(&compute_fingerprint(&trust_root)));
+        records.insert(TRUST_ROOT_RECORD.to_owned(), system::encode_value(&TrustRootRecord(trust_root))?.into());
     }
     records
         .extend(DESCRIPTIVE_RECORDS.iter().filter_map(|key| Some((key.to_string(), map.records.get(*key)?.clone()))));

@@ -17,7 +17,9 @@ use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundK
 
 use super::{ClusterDirectory, MANIFEST_FILE, archive_record::write_record, lineage::generate_lineage_token};
 use crate::{
-    admin::{AdminError, ArchiveRecord, ClusterConfiguration, Done, Method, SealedDirectory},
+    admin::{
+        AdminError, ArchiveRecord, BackupLocation, ClusterConfiguration, Done, Method, SealedDirectory, StoredIssuer,
+    },
     archive::{ClusterState, open_repository, read_stored_state},
     config::Config,
     credentials::{
@@ -25,7 +27,6 @@ use crate::{
         TokenHash, generate_token, read_token,
     },
     files,
-    trust::compute_fingerprint,
 };
 
 const KEY_PREFIX: &str = "homestate-recovery-";
@@ -67,6 +68,32 @@ impl ClusterDirectory {
                 result => return Ok(result.map(|_| Ok(()))?),
             }
         }
+    }
+
+    /// Call it before a restore from the archive at `location`. Release 0.4.0 listed no replaced device issuer, so one of that
+    /// release counts as replaced once the archive has another.
+    pub async fn check_untracked_issuer(&self, location: &str) -> Result<()> {
+        let Some(authority) = self.read_authority()?.filter(|authority| !authority.is_issuer_tracked()) else {
+            return Ok(());
+        };
+        let request = BackupLocation { location: location.to_owned() };
+        let client = self.build_admin_client()?.with_adaptive_timeout();
+        let stored: StoredIssuer = client.call(Method::POST, "/v1/admin/restores/issuer", &request).await?;
+        let key = parse_recovery_key(&self.derive_recovery_key()?)?;
+        // The key of another authority does not open the copy, and none of its certificates are valid here.
+        let read_sealed_root = || {
+            let texts = unseal_files(&key, stored.sealed_directory?).ok()?;
+            Some(serde_json::from_str::<CertificateAuthority>(texts.get(AUTHORITY_FILE)?).ok()?.trust_root().clone())
+        };
+        let own = authority.trust_root();
+        let archived = stored.trust_root.or_else(read_sealed_root);
+        ensure!(
+            archived
+                .is_none_or(|archived| archived == *own || archived.get_node_issuer_key() != own.get_node_issuer_key()),
+            "the archive has another device issuer, so this directory's may be replaced; use a current cluster directory, \
+             such as that of `cluster recover-directory`, or run `cluster replace-device-issuer` first"
+        );
+        Ok(())
     }
 
     fn seal_current_files(&self, configuration: &ClusterConfiguration) -> Result<SealedDirectory> {
@@ -124,7 +151,7 @@ impl ClusterDirectory {
         }
         let authority_text = texts.get_mut(AUTHORITY_FILE).context("the stored cluster directory has no authority")?;
         let authority: CertificateAuthority = serde_json::from_str(authority_text)?;
-        if state.is_issuer_replaced(&compute_fingerprint(authority.trust_root())) {
+        if state.is_issuer_replaced(authority.trust_root()) {
             *authority_text = serde_json::to_string(&authority.replace_device_issuer()?)?;
             replaced_files.push(AUTHORITY_FILE);
         }

@@ -83,6 +83,9 @@ pub async fn run_restore(args: RestoreArgs) -> Result<Output> {
     if household.is_none() && (drill || !allow_gaps) {
         check_serving_shards(&client, &args, &location).await?;
     }
+    if household.is_none() && !drill && !new_lineage {
+        directory.check_untracked_issuer(&location).await?;
+    }
     if !drill {
         directory.prepare_restore(household.is_none(), new_lineage).await?;
     }

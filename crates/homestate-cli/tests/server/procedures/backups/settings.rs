@@ -276,6 +276,36 @@ async fn restore_with_a_waiver_accepts_no_jwt_and_only_the_provisioning_token_of
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restore_refuses_a_device_issuer_of_an_earlier_release_unless_the_archive_has_it() {
+    // The archive shows the issuer in its encrypted directory, and after a replacement also in its settings.
+    for (is_replaced, is_outdated) in [(false, true), (true, true), (false, false), (true, false)] {
+        let (cluster, location) = (start_single_shard().await, Location::create());
+        if is_replaced {
+            expect_success("cluster replace-device-issuer", cluster.get_path()).await;
+        }
+        location.back_up(&cluster).await;
+        let directory = copy_operator_files(&cluster);
+        let path = directory.path().join("authority.json");
+        let mut authority: homestate_net::CertificateAuthority =
+            serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+        if is_outdated {
+            // The archive lists no retirement of it, as after a replacement by release 0.4.0.
+            authority = authority.replace_device_issuer().unwrap();
+        }
+        let mut document = serde_json::to_value(authority).unwrap();
+        document.as_object_mut().unwrap().remove("is_issuer_tracked");
+        fs::write(path, document.to_string()).unwrap();
+        let successor = Cluster::start_successor_of(&ClusterDirectory::open(directory.path()).unwrap()).await;
+        let restore = format!("cluster restore --take-over {}", location.option);
+        if is_outdated {
+            expect_refusal(&restore, successor.get_path(), "may be replaced").await;
+            expect_success("cluster replace-device-issuer", successor.get_path()).await;
+        }
+        expect_success(&restore, successor.get_path()).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn restore_refuses_a_token_of_an_earlier_release_that_the_archive_does_not_accept() {
     let (cluster, location) = (start_single_shard().await, Location::create());
     let outdated_directory = copy_operator_files(&cluster);

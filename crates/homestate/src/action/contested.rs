@@ -158,7 +158,7 @@ impl Watches {
             return Ok(Contested::new());
         }
         let (mut contested, mut new_watches) = (Contested::new(), std::mem::take(&mut self.new_gated_watches));
-        let mut has_changes = self.apply_rewind(transaction, cursor.position)?;
+        let mut has_changes = self.apply_rewind(transaction)?;
         if has_changes {
             new_watches.iter_mut().try_for_each(|watch| lost_logs::locate_new_watch(transaction, watch))?;
         }

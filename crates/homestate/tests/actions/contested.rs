@@ -48,6 +48,51 @@ fn concurrent_edit_contests_even_if_a_later_edit_supersedes_it() {
 }
 
 #[test]
+fn omitted_edit_contests_in_the_first_download_after_a_cloud_restore() {
+    for flags in 0..8 {
+        let [is_concurrent, is_leaf, has_only_reply] = [1, 2, 4].map(|flag| flags & flag != 0);
+        let mut world = World::create();
+        let index =
+            if is_leaf { world.enroll_store(Some(homestate::LeafSubscription::for_prefixes([""]))) } else { LAPTOP };
+        world.get_store(PHONE).put("rule/flights", "any").unwrap();
+        (0..2).for_each(|_| world.sync_all());
+        let build_action = |world: &World, request_id: &str, key: &str| Action {
+            reads: vec![world.get_store(index).get(key).unwrap().token],
+            ..Action::new(request_id, "book")
+        };
+        assert_committed(&world.submit_and_sync(index, build_action(&world, "trip", "rule/flights")));
+        if is_concurrent {
+            world.get_store(PHONE).put("rule/flights", "no red-eye").unwrap();
+        }
+        let backup = world.log.clone();
+        // The restore loses a commit that the device has downloaded, or of which it has only the gate's reply.
+        world.submit(index, build_action(&world, "lost", "other"));
+        if has_only_reply {
+            world.open_link(index);
+            world.step_device(index, Vec::new());
+            let mut replies = world.take_cloud_messages(index);
+            replies.retain(|message| !message.is_download());
+            world.step_device(index, replies);
+            world.disconnect(index);
+        } else {
+            world.sync(index);
+        }
+        assert_committed(&world.get_status(index, "lost"));
+        world.restore_snapshot(backup);
+        let request = homestate_core::request::Request::Restore(homestate_core::restore::Request::OverrideHold);
+        world.send_as_operator(request).unwrap();
+        (0..2).for_each(|_| world.sync(PHONE));
+        for (key, value) in [("rule/flights", "no red-eye, please"), ("note", "first"), ("note", "second")] {
+            world.get_store(PHONE).put(key, value).unwrap();
+            world.sync(PHONE);
+        }
+        world.log.compact().unwrap();
+        (0..3).for_each(|_| world.sync(index));
+        assert_eq!(world.get_status(index, "trip").contested, is_concurrent, "{is_leaf} {has_only_reply}");
+    }
+}
+
+#[test]
 fn repeated_delete_contests_the_read_of_an_absent_key_only_after_a_concurrent_put() {
     for (is_concurrent, is_overwritten) in [(true, false), (true, true), (false, false), (false, true)] {
         let mut world = World::create();

@@ -11,7 +11,7 @@ use homestate_core::{
 };
 use rustc_hash::FxHashSet;
 
-use super::Watches;
+use super::{Watches, lost_logs::read_checked_versions};
 use crate::{
     Result, StoreTransaction,
     action::{
@@ -138,6 +138,11 @@ fn mark_omitted_versions(
     let superseded = changes.iter().flat_map(|change| change.header.supersedes.iter().copied());
     // A device's own delete marker has the sequence 0, and is never sent.
     let mut omitted: FxHashSet<Version> = superseded.filter(|version| version.sequence > 0).collect();
+    if !omitted.is_empty() {
+        // This store has received these in a lost log. A reupload lacks those that were superseded.
+        let lost_versions = read_checked_versions(transaction)?;
+        omitted.retain(|version| !lost_versions.contains(*version));
+    }
     if omitted.is_empty() {
         return Ok(());
     }

@@ -68,8 +68,8 @@ pub(super) fn locate_new_watch(transaction: &mut StoreTransaction<'_>, watch: &m
 }
 
 impl Watches {
-    /// Applies the restore that has lost positions since the last check, if any. The log ends at `head`.
-    pub(super) fn apply_rewind(&mut self, transaction: &mut StoreTransaction<'_>, head: Position) -> Result<bool> {
+    /// Applies the restore that has lost positions since the last check, if any.
+    pub(super) fn apply_rewind(&mut self, transaction: &mut StoreTransaction<'_>) -> Result<bool> {
         let fork = match take_rewind(transaction)? {
             Some(Rewind { fork, mut versions }) => {
                 versions.extend(read_checked_versions(transaction)?.iter());
@@ -83,7 +83,8 @@ impl Watches {
             move_watch(transaction, id, watch, fork)?;
         }
         rewind_unwatched_position(transaction, fork)?;
-        (self.checked_position, self.received_position) = (self.checked_position.min(fork), head);
+        (self.checked_position, self.received_position) =
+            (self.checked_position.min(fork), self.received_position.min(fork));
         self.retention = Default::default();
         Ok(true)
     }

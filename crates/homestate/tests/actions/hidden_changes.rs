@@ -139,3 +139,22 @@ fn erasure_before_a_dependency_makes_the_key_read_stale() {
         assert_refused(&world.submit_and_sync(LAPTOP, dependent), Reason::StaleRead);
     }
 }
+
+#[test]
+fn purged_delete_before_a_dependency_makes_the_read_stale() {
+    for (kind, is_prefix) in [("timer", false), ("timer", true), ("book", false), ("book", true)] {
+        let mut world = World::create();
+        world.get_store(LAPTOP).put("trip/9", "planned").unwrap();
+        world.sync_all();
+        let store = world.get_store(LAPTOP);
+        let token = if is_prefix { store.list("trip/").unwrap().token } else { store.get("trip/9").unwrap().token };
+        world.get_store(PHONE).delete("trip/9").unwrap();
+        world.log.retained_tombstone_count = Some(0);
+        (0..3).for_each(|_| compact_replicas(&mut world));
+        assert!(world.get_store(LAPTOP).get("trip/9").unwrap().item.versions.is_empty(), "the tombstone is purged");
+        let dependency = Action { writes: build_writes("trip/9", "reserved"), ..Action::new("reserve", kind) };
+        assert_committed(&world.submit_and_sync(LAPTOP, dependency));
+        let dependent = Action { reads: vec![token], depends_on: vec!["reserve".into()], ..Action::new("pay", kind) };
+        assert_refused(&world.submit_and_sync(LAPTOP, dependent), Reason::StaleRead);
+    }
+}

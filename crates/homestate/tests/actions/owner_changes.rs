@@ -96,3 +96,16 @@ fn authority_refuses_a_caller_without_approver_rights_under_its_own_approval_rul
     }
     assert_eq!(world.get_head(), head);
 }
+
+#[test]
+fn caller_without_approver_rights_changes_no_budget_while_an_approval_rule_may_be_missing() {
+    let mut world = World::create_with_shares([0; 3]);
+    let (backup, limit) = (world.log.clone(), world.get_budget().limit);
+    world.set_policy(r#"{"kinds": {"book": {"approval": {}}}}"#);
+    world.sync_all();
+    world.restore_snapshot(backup);
+    let change = prepare_change(&mut world, 1, build_limit_request(limit + 1));
+    let error = world.send_as_operator(change.drop_approver_rights()).unwrap_err().to_string();
+    assert!(error.contains("budgets are held after a cloud restore"), "{error}");
+    assert_eq!(world.get_budget().limit, limit);
+}

@@ -131,3 +131,28 @@ fn put_on_a_leaf_supersedes_only_its_callers_success_write_that_the_cloud_has_ap
         assert_eq!(get_sorted_values(&mut world), expected);
     }
 }
+
+/// Known issue, rank 2: A report's `writes` conflict with its action's `writes_on_success` of the same key.
+#[test]
+#[should_panic(expected = "the report's write is in conflict")]
+fn write_of_a_report_supersedes_the_success_write_of_its_action() {
+    let mut world = World::create();
+    world.submit_and_sync(LAPTOP, build_success_action("booked"));
+    let report = Report { writes: build_write_action("seat 12").writes, ..Outcome::Succeeded.into() };
+    world.get_store(LAPTOP).report_outcome("booked", report).unwrap();
+    assert_eq!(get_sorted_values(&mut world), ["seat 12"], "the report's write is in conflict");
+}
+
+/// Known issue, rank 2: A caller writes a key ahead of the download of its action's write of that key. If the cloud gets that
+/// during a restore hold, both versions stay as a conflict.
+#[test]
+#[should_panic(expected = "the later write is in conflict")]
+fn write_ahead_of_the_download_replaces_its_callers_action_write_during_a_restore_hold() {
+    let mut world = World::create();
+    world.sync_all();
+    commit_ahead_of_download(&mut world);
+    world.get_store(PHONE).put(KEY, "booked").unwrap();
+    world.restore_snapshot(world.log.clone());
+    (0..2).for_each(|_| world.sync(PHONE));
+    assert_eq!(get_sorted_values(&mut world), ["booked"], "the later write is in conflict");
+}

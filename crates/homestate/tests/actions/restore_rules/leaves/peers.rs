@@ -153,6 +153,25 @@ fn a_new_device_with_the_clouds_log_still_gets_no_deleted_value() {
     }
 }
 
+/// Known issue, rank 2: A peer that has learned of a new device's enrollment from a third device sends it an unsent value that
+/// was deleted before that enrollment.
+#[test]
+#[should_panic(expected = "the guest has the deleted value")]
+fn a_new_device_gets_no_deleted_value_from_a_peer_that_knows_its_enrollment() {
+    let mut world = create_world();
+    let third = world.enroll_store(None);
+    world.sync_all();
+    put(&world, LAPTOP, "door-code", "1234");
+    world.sync_peers(LAPTOP, PHONE);
+    world.get_store(PHONE).get("door-code").unwrap();
+    world.get_store(PHONE).delete("door-code").unwrap();
+    let guest = world.enroll_store(None);
+    [guest, third].into_iter().for_each(|index| world.sync(index));
+    world.sync_peers(third, PHONE);
+    let result = run_peer_session(&world, guest, PHONE);
+    assert_eq!(count_pending_writes(&world, guest), 0, "the guest has the deleted value: {result:?}");
+}
+
 #[test]
 fn a_put_is_flagged_beside_an_erasure_from_a_peer_and_stays_so() {
     for index in [LAPTOP, WATCH] {

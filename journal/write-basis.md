@@ -22,8 +22,8 @@ has one rule for each identity, in `store/caller/basis.rs`.
 | Where the reads are | Result |
 |---|---|
 | The store's database | Not built. A `get` would wait for an import, and fail on a full disk or a damaged store |
-| A file of their own, synced | Built and undone: a `get` went from 0 disk syncs to 4 |
-| The same, unsynced, with checksums | Chosen. A power loss can drop the last reads. A damaged file counts as a read that saw nothing |
+| A file of their own, synced | Undone at first, because a `get` went from 0 disk syncs to 4. [Chosen](bugs/lost-command-read-allows-overwrite.md) in the end |
+| The same, unsynced, with checksums | Undone: a power loss dropped reads, and a later command then overwrote |
 
 The file has one row for each key or prefix that a command has shown, and evicts none. A command writes its row after its output. The commands' own
 writes were first entries of the store's authorship table, which [slowed an import fivefold](bugs/list-makes-import-slow-and-large.md).
@@ -50,8 +50,6 @@ store knows its writes, and no read. For the same reason a binding's reads only 
 - During a restore hold, a write ahead of the download of its caller's action [stays in conflict](write-before-the-download.md) (K27).
   For an anonymous client that conflict is now the rule.
 - After the upgrade, a command that has shown a key conflicts with the write of an action that 0.4.0 had left held.
-- The next read replaces a damaged `command-reads.sqlite`, and the earlier reads then protect nothing. The file's unsalted hashes of keys
-  outlast an erasure and a device's removal.
 - A plain put with a newer replica's token contests a commit that its reader had and its device lacked.
 
 K26, two equal versions after two reports of success, did not reproduce on 0.4.0: `contract/repetition.rs` retires one.

@@ -12,4 +12,4 @@
 
 **Test.** `a_command_keeps_a_version_that_has_arrived_since_a_command_showed_the_key`, `a_damaged_file_of_reads_lets_no_command_overwrite`. The property tests in `end_to_end/overwrites/properties.rs`.
 
-**Cost.** A read is not synced, so a power loss or a full disk can drop it. The next put then overwrites as before.
+**Cost.** A read [syncs the disk](lost-command-read-allows-overwrite.md).

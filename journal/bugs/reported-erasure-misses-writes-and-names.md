@@ -10,8 +10,8 @@ keys.
 **Fix.** The record also lists every actor that has a write under the prefix in the log. After a report, a job clears the action
 records that precede each erasure which this log has not run, by its hash.
 
-**Siblings.** Open: an actor is still missed if compaction had dropped all its writes under the prefix, which were then overwritten; the
-whole actor table would cost up to 1 MB a record. Held actions and watches keep a name until they end.
+**Siblings.** [An actor whose writes were compacted](reported-erasure-misses-compacted-write.md).
+Held actions and watches keep a name until they end.
 
 **Test.** `erased_value_does_not_return_after_hundreds_of_later_actors`,
 `reported_erasure_removes_its_keys_from_the_records_of_earlier_actions`.

@@ -4,6 +4,8 @@
 //! the authority evaluates no message and sends no part of the log, so no write comes between the steps, and a new leader
 //! or a restored cloud continues them. Each round is bounded, and while disk space is short they are [paced](ErasurePacing).
 
+use std::collections::BTreeSet;
+
 use homestate_core::{
     DeviceId, Error, Position, Principal, Result, Role, Version,
     contract::{self, ACTION_PREFIX, ErasedRange},
@@ -145,15 +147,15 @@ fn build_deletion_key(id: u64) -> String {
 
 /// Returns the extents of the erasures of prefixes whose jobs this log has not run.
 fn load_reported_erasures(overlay: &mut Overlay<'_>) -> Result<ErasedWrites> {
-    let mut items = Vec::new();
-    for item in overlay.list_items(RECORD_PREFIX, None, usize::MAX)? {
+    let (items, mut keys) = (overlay.list_items(RECORD_PREFIX, None, usize::MAX)?, BTreeSet::new());
+    for item in &items {
         if !item.key[RECORD_PREFIX.len()..].starts_with(SCOPE_RECORD_NAME)
             && overlay.get_item(&build_completion_key(&item.key))?.is_absent()
         {
-            items.push(item);
+            keys.insert(item.key.as_str());
         }
     }
-    Ok(ErasedWrites::from_items(&items, Some(&overlay.log.get_epochs()?)))
+    Ok(ErasedWrites::from_items(&items, Some(&overlay.log.get_epochs()?), |key| keys.contains(key)))
 }
 
 /// What an authority keeps of its household's erasures between rounds.
@@ -433,7 +435,7 @@ impl Evaluator<'_> {
         let actors = overlay.log.get_actor_changes(0)?.into_iter().filter(|entry| entry.device != DeviceId::PRIVATE);
         let actors = actors.map(|entry| (entry.position, Version { actor: entry.actor, sequence: entry.sequence }));
         let (head, epochs) = (overlay.log.get_head()?.position, overlay.log.get_epochs()?);
-        let record = ErasureExtent::new(erasure, head, epochs, actors.collect())
+        let record = ErasureExtent::new(erasure, head, epochs, actors.collect(), &ErasedWrites::load(overlay, None)?)
             .with_authors(&Authors::load(overlay)?.0)
             .with_branches(prefix);
         overlay.replace_authority_only_item(&Authors::build_key(), None)?;

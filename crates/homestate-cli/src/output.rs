@@ -16,6 +16,8 @@ pub struct Output {
     pub exit_code: u8,
     /// The store's directory, and the reads that the output shows.
     reads: Option<(PathBuf, Vec<ReadToken>)>,
+    /// It is a listing without entries.
+    pub is_empty_listing: bool,
 }
 
 impl Output {
@@ -34,19 +36,21 @@ impl Output {
             "" => Ok(()),
             content => writeln!(io::stdout().lock(), "{content}"),
         };
-        self.reads.iter().for_each(|(directory, tokens)| record_reads(directory, tokens, result.is_ok()));
+        self.reads
+            .iter()
+            .for_each(|(directory, tokens)| record_reads(directory, tokens, result.is_ok(), self.is_empty_listing));
         result
     }
 }
 
 /// Unless `is_printed`, a listing counts only as begun, because its reader may have had a part of it.
-pub fn record_reads(directory: &Path, tokens: &[ReadToken], is_printed: bool) {
+pub fn record_reads(directory: &Path, tokens: &[ReadToken], is_printed: bool, is_empty: bool) {
     let convert = |token: &ReadToken| match token.read.selector {
         _ if is_printed => Some(token.clone()),
         Selector::Prefix(_) => Some(token.clone().with_coverage(Coverage::NoItems)),
         Selector::Key { .. } => None,
     };
-    Caller::for_commands(directory).record_reads(&Vec::from_iter(tokens.iter().filter_map(convert)));
+    Caller::for_commands(directory).record_shown_reads(&Vec::from_iter(tokens.iter().filter_map(convert)), is_empty);
 }
 
 /// Escapes the control characters of stored text, so that it cannot drive the terminal.

@@ -50,10 +50,11 @@ pub async fn print_pages<P: Page, O: Operation<Response = P>>(
     if next_page.is_none() {
         let json = serde_json::value::to_raw_value(&page)?;
         let text: String = page.take_entries().iter().map(P::format_entry).collect();
-        return Ok(Output::new(&json, if text.is_empty() { empty_text } else { &text })
-            .with_reads(directory.get_path(), reads));
+        let mut output = Output::new(&json, if text.is_empty() { empty_text } else { &text });
+        output.is_empty_listing = text.is_empty();
+        return Ok(output.with_reads(directory.get_path(), reads));
     }
-    record_reads(directory.get_path(), &reads, false);
+    record_reads(directory.get_path(), &reads, false, false);
     let mut separator = opening.as_str();
     let result = loop {
         let mut bytes = Vec::new();
@@ -66,7 +67,7 @@ pub async fn print_pages<P: Page, O: Operation<Response = P>>(
             }
         }
         write_output(bytes, &mut target).await?;
-        record_reads(directory.get_path(), &reads, true);
+        record_reads(directory.get_path(), &reads, true, false);
         let Some(cursor) = next_page else { break Ok(serde_json::to_string(&page)?) };
         match read_page(&mut target, Some(cursor)).await {
             Ok(next) => page = next,

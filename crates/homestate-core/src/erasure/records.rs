@@ -61,7 +61,7 @@ impl Erasure {
         Self { salt, scope: ScopeId::from_key(prefix), byte_count: prefix.len(), hash, branch }
     }
 
-    pub(super) fn has_key(&self, key: &str) -> bool {
+    pub fn has_key(&self, key: &str) -> bool {
         hash_start(self.salt, self.byte_count, key) == Some(self.hash)
     }
 
@@ -149,6 +149,12 @@ impl Erasures {
         found.max().copied()
     }
 
+    /// As [`Self::find_last`], but returns the prefix's hash.
+    pub fn find_covering(&self, name: &str) -> Option<&Erasure> {
+        let logged = self.find_last(name)?;
+        self.records.iter().find(|record| record.logged == logged).map(|record| &record.erasure)
+    }
+
     /// Returns every erasure of a prefix of `name`. It costs a hash for each record.
     pub fn iter_covering(&self, name: &str) -> impl Iterator<Item = LoggedErasure> {
         self.records.iter().filter(move |record| record.erasure.has_key(name)).map(|record| record.logged)
@@ -211,7 +217,8 @@ mod tests {
     #[test]
     fn record_with_branches_spares_the_listing_of_a_sibling_and_one_without_does_not() {
         let (prefix, logged) = ("rule/food/allergy", LoggedErasure { position: 10, version: Version::default() });
-        let old_extent = ErasureExtent::new(Erasure::new(7, prefix), 9, Default::default(), Vec::new());
+        let old_extent =
+            ErasureExtent::new(Erasure::new(7, prefix), 9, Default::default(), Vec::new(), &Default::default());
         for (extent, has_branches) in [(old_extent.clone(), false), (old_extent.with_branches(prefix), true)] {
             let (value, mut erasures) = (system::encode_value(&extent).unwrap(), Erasures::default());
             erasures.insert_record(logged, system::decode_value(&value).unwrap(), value);

@@ -4,7 +4,8 @@
 
 pub(crate) mod authorship;
 mod basis;
-mod command_reads;
+pub(super) mod command_reads;
+mod command_writes;
 mod read_table;
 
 use std::{collections::VecDeque, path::Path, sync::Arc};
@@ -25,6 +26,7 @@ pub use self::read_table::DeferredReads;
 use self::{
     authorship::{Origin, list_origins, record_action_origin, record_origin},
     command_reads::CommandReads,
+    command_writes::CommandWrites,
     read_table::{ReadEntry, ReadTable},
 };
 use super::{Store, StoreTransaction};
@@ -55,7 +57,7 @@ enum Identity {
     Session {
         name_hash: u64,
     },
-    Commands(Arc<Mutex<CommandReads>>),
+    Commands(Arc<Mutex<CommandReads>>, Arc<Mutex<CommandWrites>>),
     Anonymous,
 }
 
@@ -126,7 +128,8 @@ impl Caller {
     /// that has arrived since a command showed its key.
     #[doc(hidden)]
     pub fn for_commands(directory: &Path) -> Self {
-        Self::from_identity(Identity::Commands(Arc::new(CommandReads::new(directory).into())), OnUnread::Keep, 0)
+        let (reads, writes) = (CommandReads::new(directory), CommandWrites::new(directory));
+        Self::from_identity(Identity::Commands(Arc::new(reads.into()), Arc::new(writes.into())), OnUnread::Keep, 0)
     }
 
     /// Stands for the handle of `store` where it executes an operation of the HTTP API. Another device's version then needs a
@@ -180,7 +183,7 @@ impl Caller {
     pub(crate) fn get_name_hash(&self) -> Option<u64> {
         match self.identity {
             Identity::Named { name_hash } | Identity::Session { name_hash } => Some(name_hash),
-            Identity::Commands(_) => Some(COMMANDS_NAME_HASH),
+            Identity::Commands(..) => Some(COMMANDS_NAME_HASH),
             Identity::Handle | Identity::Binding | Identity::Unnamed | Identity::Anonymous => None,
         }
     }
@@ -192,8 +195,14 @@ impl Caller {
 
     /// As [`Self::record_read`], for each of `tokens`.
     pub fn record_reads(&self, tokens: &[ReadToken]) {
-        if let Identity::Commands(reads) = &self.identity {
-            return reads.lock().record_reads(tokens);
+        self.record_shown_reads(tokens, false);
+    }
+
+    /// As [`Self::record_reads`]. With `is_empty`, they have shown no item.
+    #[doc(hidden)]
+    pub fn record_shown_reads(&self, tokens: &[ReadToken], is_empty: bool) {
+        if let Identity::Commands(reads, _) = &self.identity {
+            return reads.lock().record_reads(tokens, is_empty);
         }
         for token in tokens.iter().filter(|_| self.capacity > 0) {
             match &token.read.selector {
@@ -224,7 +233,7 @@ impl Caller {
     }
 
     fn record_range(&self, range: VersionRange) {
-        if let Identity::Commands(commands) = &self.identity {
+        if let Identity::Commands(_, commands) = &self.identity {
             return commands.lock().record_write(range);
         }
         let ranges = &mut self.writes.lock().ranges;
@@ -292,7 +301,7 @@ impl StoreTransaction<'_> {
     /// Records a write of this transaction's caller to a user's key.
     pub(super) fn record_item_write(&mut self, write: &PreparedWrite, version: Version) -> Result<()> {
         // The commands record ranges of versions, which cost an import nothing for each key.
-        if is_system_key(&write.key) || matches!(self.get_caller().identity, Identity::Commands(_)) {
+        if is_system_key(&write.key) || matches!(self.get_caller().identity, Identity::Commands(..)) {
             return Ok(());
         }
         self.record_basis(&write.key, &write.basis);
@@ -331,7 +340,7 @@ impl StoreTransaction<'_> {
         let caller = self.caller.as_ref().unwrap_or(&self.store.caller).clone();
         if self.caller_writes.iter().any(|(writer, range)| writer.is_same_client(&caller) && range.contains(version))
             || caller.writes.lock().ranges.iter().rev().any(|range| range.contains(version))
-            || matches!(&caller.identity, Identity::Commands(commands) if commands.lock().has_written(version))
+            || matches!(&caller.identity, Identity::Commands(_, commands) if commands.lock().has_written(version))
         {
             return Ok(true);
         }

@@ -16,8 +16,12 @@ use homestate_core::{
 };
 
 use super::{
-    Store, StoreTransaction, caller::authorship, database, history, integrity::completion::clear_lost_keys, levels,
-    pending, replica::rewrite_keyed_index,
+    Store, StoreTransaction,
+    caller::{authorship, command_reads},
+    database, history,
+    integrity::completion::clear_lost_keys,
+    levels, pending,
+    replica::rewrite_keyed_index,
 };
 use crate::{Result, scopes::keys};
 
@@ -61,6 +65,7 @@ impl Store {
         if let Err(error) = self.clear_erased_reads(&erasures) {
             tracing::warn!(%error, "the records of actions may still name erased keys");
         }
+        self.clear_command_reads(&erasures)?;
         self.clear_files(|transaction| {
             authorship::clear_origins(transaction, &erasures)?;
             clear_lost_keys(transaction, &erasures)?;
@@ -153,6 +158,6 @@ impl Store {
             transaction.write_document(ERASED_DOCUMENT, &())
         });
         self.reload_actions();
-        result
+        result.and(Ok(self.get_directory().map_or(Ok(()), command_reads::delete_reads)?))
     }
 }

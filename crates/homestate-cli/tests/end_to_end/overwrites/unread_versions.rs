@@ -1,6 +1,7 @@
 //! Requests that look like a read of a key, or like a first submission, and are neither.
 
 use std::{io::Read, process::Stdio};
+use xxhash_rust::xxh3::xxh3_64;
 
 use serde_json::{Value, json};
 
@@ -53,6 +54,51 @@ fn a_damaged_file_of_reads_lets_no_command_overwrite() {
     laptop.call(&["get", "meal"]);
     laptop.call(&["put", "meal", "edited"]);
     assert_eq!(laptop.get_values("meal"), ["edited"]);
+}
+
+#[test]
+fn the_reads_of_a_replaced_or_emptied_file_still_prevent_an_overwrite() {
+    let fixture = Fixture::start();
+    let [phone, laptop, tablet] = fixture.join_owners(["phone", "laptop", "tablet"]);
+    for (device, key, content) in [(&laptop, "seat", &[7; 8192][..]), (&tablet, "gate", &[])] {
+        device.call(&["get", key]);
+        std::fs::write(device.directory.join("command-reads.sqlite"), content).unwrap();
+        device.call(&["get", "meal"]);
+        put_and_sync(&phone, key, "unseen");
+        sync_devices(&[device]);
+        device.call(&["put", key, "edited"]);
+        assert_eq!(device.get_values(key), ["edited", "unseen"]);
+    }
+}
+
+#[test]
+fn an_erasure_removes_the_reads_of_its_keys_and_allows_no_overwrite() {
+    let fixture = Fixture::start();
+    let [phone, laptop] = fixture.join_owners(["phone", "laptop"]);
+    ["health/visit", "seat"].iter().for_each(|key| put_and_sync(&phone, key, "shown"));
+    sync_devices(&[&laptop]);
+    for arguments in [["get", "health/visit"], ["list", "health/v"], ["get", "seat"]] {
+        laptop.call(&arguments);
+    }
+    let find_names = || {
+        let content = std::fs::read(laptop.directory.join("command-reads.sqlite")).unwrap();
+        let has_bytes = |bytes: &[u8]| content.windows(bytes.len()).any(|window| window == bytes);
+        // SQLite stores an integer in big-endian order.
+        let has_name = |name: &str| has_bytes(name.as_bytes()) || has_bytes(&xxh3_64(name.as_bytes()).to_be_bytes());
+        ["health/visit", "health/v", "seat"].map(has_name)
+    };
+    assert_eq!(find_names(), [true; 3]);
+    phone.call(&["erase", "health/"]);
+    sync_devices(&[&phone, &laptop]);
+    assert_eq!(find_names(), [false, false, true]);
+
+    ["health/visit", "meal"].iter().for_each(|key| put_and_sync(&phone, key, "unseen"));
+    sync_devices(&[&laptop]);
+    ["health/visit", "meal"].iter().for_each(|key| _ = laptop.call(&["put", key, "edited"]));
+    assert_eq!(
+        [laptop.get_values("health/visit"), laptop.get_values("meal")],
+        [&["edited", "unseen"][..], &["edited"]]
+    );
 }
 
 #[test]

@@ -28,8 +28,8 @@ impl StoreTransaction<'_> {
         let (identity, device) = (self.get_caller().identity.clone(), self.store.get_principal().device);
         let overwrite = item.get_blind_basis(device, self.state.head.position);
         let mut basis = match &identity {
-            Identity::Commands(reads) => {
-                let is_own = overwrite.supersedes.iter().all(|version| reads.lock().has_written(*version));
+            Identity::Commands(reads, writes) => {
+                let is_own = overwrite.supersedes.iter().all(|version| writes.lock().has_written(*version));
                 let tokens = if is_own { Vec::new() } else { reads.lock().find_reads(&item.key) };
                 let known = self.find_read_basis(item, tokens)?;
                 let mut basis = overwrite;

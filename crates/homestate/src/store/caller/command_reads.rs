@@ -1,34 +1,46 @@
 //! What the `homestate` commands of one store have last shown of each key and prefix. Each command is a process, so the
 //! reads are in a file. It is not the store's database, so a read neither waits for a write nor needs an intact store.
 //!
-//! A row has the hash of its key or prefix, because the file outlasts an erasure. The file also has the versions that the
-//! commands have written, as one range for each transaction.
+//! A key without a row counts as never shown, and is overwritten. So each change is synced, and wherever a row may be
+//! missing, such a key counts as a read that saw nothing: under an erased prefix, and everywhere once [`MARKER_NAME`] exists.
 
-use std::path::{Path, PathBuf};
+use std::{
+    io,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use homestate_core::{
-    ActorId, Cursor, Version,
+    Cursor,
+    erasure::{Erasure, Erasures},
     token::{Coverage, ReadToken, Selector, is_under_prefix},
+    view::ItemView,
 };
-use rusqlite::{Connection, ErrorCode, params};
+use rusqlite::{Connection, ErrorCode, TransactionBehavior, params};
 use rustc_hash::{FxHashMap, FxHashSet};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{
-    VersionRange,
-    read_table::{build_key_token, build_token},
+use super::read_table::{build_key_token, build_token};
+use crate::{
+    Result, Store, platform,
+    store::{files::create_private_file, integrity::vfs::open_derived},
 };
-use crate::store::{files::create_private_file, integrity::vfs::open_derived};
 
 const FILE_NAME: &str = "command-reads.sqlite";
+const JOURNAL_NAME: &str = "command-reads.sqlite-journal";
+/// An empty file, which exists once a read may have been lost.
+const MARKER_NAME: &str = "command-reads.incomplete";
+const MARKER_CONSEQUENCE: &str = "a command now replaces another writer's version only after a command has shown it";
 /// A request with more keys loads the whole file.
 const MAX_KEY_QUERIES: usize = 8;
-const SCHEMA: &str = "CREATE TABLE IF NOT EXISTS reads (
-    kind INTEGER, name_bytes INTEGER, hash INTEGER, token TEXT NOT NULL, PRIMARY KEY (kind, name_bytes, hash)) WITHOUT ROWID;
-    CREATE TABLE IF NOT EXISTS writes (actor INTEGER, first_sequence INTEGER, last_sequence INTEGER);
-    CREATE INDEX IF NOT EXISTS writes_by_actor ON writes (actor)";
-/// The write of an older range conflicts with the next one, if the last read of its key is older still.
-const MAX_WRITE_RANGES: i64 = 65_536;
+/// How long a command waits for the disk syncs of the others.
+const BUSY_TIMEOUT: Duration = Duration::from_secs(60);
+/// An erasure finds its rows by `name`. That is null until a read has shown a version, so that the file has no name that the
+/// store never had. `erasures` has those that have removed a row.
+const SCHEMA: &str = "CREATE TABLE reads (
+    kind INTEGER, name_bytes INTEGER, hash INTEGER, token TEXT NOT NULL, name TEXT,
+    PRIMARY KEY (kind, name_bytes, hash)) WITHOUT ROWID;
+    CREATE TABLE erasures (erasure BLOB PRIMARY KEY) WITHOUT ROWID";
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum RowKind {
@@ -38,14 +50,53 @@ enum RowKind {
     UnfinishedPrefix,
 }
 
-/// A read syncs nothing. The pages have checksums, so one that a power loss has torn fails its read.
 fn open_file(path: &Path) -> rusqlite::Result<Connection> {
-    if !path.exists() {
-        // SQLite reports the cause of a failure.
-        let _ = create_private_file(path);
-    }
     let connection = open_derived(path)?;
-    connection.pragma_update(None, "synchronous", "OFF").map(|()| connection)
+    connection.busy_timeout(BUSY_TIMEOUT)?;
+    Ok(connection)
+}
+
+/// The journal's truncation is synced. Its deletion would not be, and a power loss could then undo a commit.
+fn open_for_write(path: &Path) -> rusqlite::Result<Connection> {
+    let connection = open_file(path)?;
+    connection.execute_batch("PRAGMA journal_mode = TRUNCATE; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON")?;
+    Ok(connection)
+}
+
+/// The file appears with its tables, so one that lacks them is damaged. The first commit syncs its directory.
+fn create_file(directory: &Path) -> Result<()> {
+    let temporary = tempfile::Builder::new().prefix(FILE_NAME).tempfile_in(directory)?.into_temp_path();
+    open_derived(&temporary)?.execute_batch(&format!("PRAGMA journal_mode = OFF; BEGIN; {SCHEMA}; COMMIT"))?;
+    match temporary.persist_noclobber(directory.join(FILE_NAME)) {
+        Err(failure) if failure.error.kind() != io::ErrorKind::AlreadyExists => Err(failure.error.into()),
+        _ => Ok(()),
+    }
+}
+
+pub(super) fn is_damage(error: &rusqlite::Error) -> bool {
+    // `Unknown` is a missing table.
+    matches!(error.sqlite_error_code(), Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase | ErrorCode::Unknown))
+        || matches!(
+            error.sqlite_extended_error_code(),
+            Some(rusqlite::ffi::SQLITE_IOERR_DATA | rusqlite::ffi::SQLITE_IOERR_READ)
+        )
+}
+
+fn create_marker(directory: &Path) -> io::Result<()> {
+    create_private_file(&directory.join(MARKER_NAME))?;
+    platform::sync_directory(directory)
+}
+
+/// Deletes the reads of the store in `directory`.
+pub(in crate::store) fn delete_reads(directory: &Path) -> io::Result<()> {
+    if !directory.join(FILE_NAME).exists() {
+        return Ok(());
+    }
+    create_marker(directory)?;
+    [JOURNAL_NAME, FILE_NAME].into_iter().try_for_each(|name| match std::fs::remove_file(directory.join(name)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    })
 }
 
 /// By the kind, the length of the name, and its hash.
@@ -57,38 +108,49 @@ fn build_row_id(kind: RowKind, name: &str) -> RowId {
 
 /// Serves one request. It keeps the file open only for a query, because an open file is locked against the other commands.
 pub(super) struct CommandReads {
-    path: PathBuf,
+    directory: PathBuf,
     /// The tokens of all prefixes, and of the keys that were asked for.
     rows: FxHashMap<RowId, ReadToken>,
     prefix_lengths: FxHashSet<u16>,
     /// The keys that were asked for. With more than [`MAX_KEY_QUERIES`], `rows` has all keys.
     queried_keys: Vec<RowId>,
-    /// The ranges of the actors that were asked for.
-    writes: FxHashMap<ActorId, Vec<VersionRange>>,
+    erasures: Vec<Erasure>,
+    is_incomplete: bool,
 }
 
 impl CommandReads {
     pub fn new(directory: &Path) -> Self {
-        let (rows, prefix_lengths, queried_keys, writes) = Default::default();
-        Self { path: directory.join(FILE_NAME), rows, prefix_lengths, queried_keys, writes }
+        let (rows, prefix_lengths, queried_keys, erasures, is_incomplete) = Default::default();
+        Self { directory: directory.to_owned(), rows, prefix_lengths, queried_keys, erasures, is_incomplete }
     }
 
-    /// A prefix token without items is the start of a listing. A read must work on a full disk too, so a failure is only logged.
-    pub fn record_reads(&mut self, tokens: &[ReadToken]) {
+    /// A prefix token without items is the start of a listing. With `is_empty`, the reads have shown nothing. A read must work
+    /// on a full disk too, so a failure is only logged.
+    pub fn record_reads(&mut self, tokens: &[ReadToken], is_empty: bool) {
         if tokens.is_empty() {
             return;
         }
         self.queried_keys.clear();
-        let mut result = insert_rows(&self.path, tokens);
-        let is_damage = |error: &rusqlite::Error| {
-            matches!(error.sqlite_error_code(), Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase))
-                || error.sqlite_extended_error_code() == Some(rusqlite::ffi::SQLITE_IOERR_DATA)
+        let (directory, path) = (&self.directory, self.directory.join(FILE_NAME));
+        let store_rows = || -> Result<()> {
+            if path.exists() {
+                match insert_rows(&path, tokens, is_empty) {
+                    Err(error) if is_damage(&error) => {
+                        tracing::warn!("{FILE_NAME} is damaged, so {MARKER_CONSEQUENCE}: {error}");
+                        delete_reads(directory)?;
+                    }
+                    result => return Ok(result?),
+                }
+            }
+            create_file(directory)?;
+            Ok(insert_rows(&path, tokens, is_empty)?)
         };
-        if result.as_ref().is_err_and(is_damage) && std::fs::remove_file(&self.path).is_ok() {
-            result = insert_rows(&self.path, tokens);
-        }
-        if let Err(error) = result {
-            tracing::warn!("this read is not remembered, so pass its token to a write with --replaces: {error}");
+        match store_rows().map_err(|error| (error, create_marker(directory))) {
+            Ok(()) => {}
+            Err((error, Ok(()))) => tracing::warn!("this read is not remembered, so {MARKER_CONSEQUENCE}: {error}"),
+            Err((error, Err(_))) => {
+                tracing::warn!("this read is not remembered, so pass its token to a write with --replaces: {error}")
+            }
         }
     }
 
@@ -96,23 +158,9 @@ impl CommandReads {
     /// saw nothing.
     pub fn find_reads(&mut self, key: &str) -> Vec<ReadToken> {
         self.query_reads(key).unwrap_or_else(|error| {
-            tracing::debug!("cannot read {}: {error}", self.path.display());
+            tracing::debug!("cannot read {FILE_NAME}: {error}");
             vec![build_key_token(key, &[], Cursor::default())]
         })
-    }
-
-    /// Call it after the commit. A range that is not stored can cause a conflict, but no overwrite.
-    pub fn record_write(&mut self, range: VersionRange) {
-        self.writes.remove(&range.first.actor);
-        if let Err(error) = insert_range(&self.path, range) {
-            tracing::debug!("cannot write {}: {error}", self.path.display());
-        }
-    }
-
-    /// Reports whether a command has written `version`.
-    pub fn has_written(&mut self, version: Version) -> bool {
-        let load_ranges = || select_ranges(&self.path, version.actor).unwrap_or_default();
-        self.writes.entry(version.actor).or_insert_with(load_ranges).iter().any(|range| range.contains(version))
     }
 
     fn query_reads(&mut self, key: &str) -> rusqlite::Result<Vec<ReadToken>> {
@@ -122,16 +170,22 @@ impl CommandReads {
             self.queried_keys.push(id);
         }
         let tokens = Vec::from_iter(self.iter_listings(RowKind::Prefix, key).chain(self.find_row(RowKind::Key, key)));
-        Ok(if tokens.is_empty() { self.iter_listings(RowKind::UnfinishedPrefix, key).collect() } else { tokens })
+        Ok(if !tokens.is_empty() {
+            tokens
+        } else if self.is_incomplete || self.erasures.iter().any(|erasure| erasure.has_key(key)) {
+            vec![build_key_token(key, &[], Cursor::default())]
+        } else {
+            self.iter_listings(RowKind::UnfinishedPrefix, key).collect()
+        })
     }
 
     /// Loads the prefixes, and the key `id` or else all keys.
     fn load_rows(&mut self, id: Option<RowId>) -> rusqlite::Result<()> {
-        if !self.path.exists() {
-            return Ok(());
-        }
-        let connection = open_file(&self.path)?;
-        connection.execute_batch(SCHEMA)?;
+        let path = self.directory.join(FILE_NAME);
+        let connection = path.exists().then(|| open_file(&path)).transpose()?;
+        // The marker precedes the deletion of the file.
+        self.is_incomplete = self.directory.join(MARKER_NAME).exists();
+        let Some(connection) = connection else { return Ok(()) };
         let condition = id.map_or("TRUE".to_owned(), |(kind, name_bytes, hash)| {
             format!("kind > {kind} OR (kind = {kind} AND name_bytes = {name_bytes} AND hash = {hash})")
         });
@@ -142,6 +196,14 @@ impl CommandReads {
             self.prefix_lengths.extend((kind != RowKind::Key as u8).then_some(name_bytes));
             let build_empty_read = |_| build_token(Selector::Prefix(String::new()), Cursor::default());
             self.rows.insert((kind, name_bytes, hash), token.parse().unwrap_or_else(build_empty_read));
+        }
+        self.erasures.clear();
+        for bytes in
+            connection.prepare("SELECT erasure FROM erasures")?.query_map([], |row| row.get::<_, Vec<u8>>(0))?
+        {
+            let erasure = postcard::from_bytes(&bytes?).ok();
+            self.is_incomplete |= erasure.is_none();
+            self.erasures.extend(erasure);
         }
         Ok(())
     }
@@ -166,12 +228,11 @@ fn rename_token(token: &ReadToken, name: &str) -> ReadToken {
 }
 
 /// Writes nothing if no row changes.
-fn insert_rows(path: &Path, tokens: &[ReadToken]) -> rusqlite::Result<()> {
-    const UPSERT: &str = "INSERT INTO reads VALUES (?, ?, ?, ?)
-        ON CONFLICT DO UPDATE SET token = excluded.token WHERE token != excluded.token AND ?";
-    let mut connection = open_file(path)?;
-    let transaction = connection.transaction_with_behavior(rusqlite::TransactionBehavior::Immediate)?;
-    transaction.execute_batch(SCHEMA)?;
+fn insert_rows(path: &Path, tokens: &[ReadToken], is_empty: bool) -> rusqlite::Result<()> {
+    const UPSERT: &str = "INSERT INTO reads VALUES (?, ?, ?, ?, ?) ON CONFLICT DO UPDATE
+        SET token = excluded.token, name = coalesce(name, excluded.name) WHERE token != excluded.token AND ?";
+    let mut connection = open_for_write(path)?;
+    let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
     for token in tokens {
         let kind = match (&token.read.selector, token.read.coverage) {
             (Selector::Key { .. }, _) => RowKind::Key,
@@ -181,30 +242,64 @@ fn insert_rows(path: &Path, tokens: &[ReadToken]) -> rusqlite::Result<()> {
         };
         let ((code, name_bytes, hash), text) =
             (build_row_id(kind, token.read.get_name()), rename_token(token, "").to_string());
-        let row = params![code, name_bytes, hash, text, kind != RowKind::UnfinishedPrefix];
+        let is_empty =
+            is_empty || matches!(&token.read.selector, Selector::Key { versions, .. } if versions.is_empty());
+        let name = (!is_empty).then(|| token.read.get_name());
+        let row = params![code, name_bytes, hash, text, name, kind != RowKind::UnfinishedPrefix];
         transaction.prepare_cached(UPSERT)?.execute(row)?;
     }
     transaction.commit()
 }
 
-fn insert_range(path: &Path, VersionRange { first, last_sequence }: VersionRange) -> rusqlite::Result<()> {
-    let mut connection = open_file(path)?;
-    let transaction = connection.transaction_with_behavior(rusqlite::TransactionBehavior::Immediate)?;
-    transaction.execute_batch(SCHEMA)?;
-    transaction.execute(
-        "INSERT INTO writes VALUES (?, ?, ?)",
-        [first.actor.0, first.sequence, last_sequence].map(u64::cast_signed),
-    )?;
-    transaction.execute("DELETE FROM writes WHERE rowid <= ?", [transaction.last_insert_rowid() - MAX_WRITE_RANGES])?;
-    transaction.commit()
-}
+impl Store {
+    /// Removes the reads of the keys and prefixes that `erasures` have emptied. If that fails, it removes all reads.
+    pub(in crate::store) fn clear_command_reads(&self, erasures: &Erasures) -> Result<()> {
+        let Some(directory) = self.get_directory().filter(|directory| directory.join(FILE_NAME).exists()) else {
+            return Ok(());
+        };
+        self.delete_erased_rows(&directory.join(FILE_NAME), erasures).or_else(|error| {
+            tracing::warn!("cannot remove erased keys from {FILE_NAME}, so {MARKER_CONSEQUENCE}: {error}");
+            Ok(delete_reads(directory)?)
+        })
+    }
 
-fn select_ranges(path: &Path, actor: ActorId) -> rusqlite::Result<Vec<VersionRange>> {
-    let connection = open_file(path)?;
-    let mut select = connection.prepare("SELECT first_sequence, last_sequence FROM writes WHERE actor = ?")?;
-    let convert_row = |row: &rusqlite::Row<'_>| {
-        let [sequence, last_sequence] = [row.get(0)?, row.get(1)?].map(i64::cast_unsigned);
-        Ok(VersionRange { first: Version { actor, sequence }, last_sequence })
-    };
-    select.query_map([actor.0.cast_signed()], convert_row)?.collect()
+    fn delete_erased_rows(&self, path: &Path, erasures: &Erasures) -> Result<()> {
+        let (mut connection, mut covered) = (open_for_write(path)?, Vec::new());
+        let mut select = connection.prepare("SELECT kind, name FROM reads WHERE name IS NOT NULL")?;
+        for row in select.query_map([], |row| row.try_into())? {
+            let (kind, name): (u8, String) = row?;
+            if let Some(erasure) = erasures.find_covering(&name) {
+                covered.push((kind, name, erasure));
+            }
+        }
+        drop(select);
+        // A write may wait for the file, so that is not locked during a read of the store.
+        let erased = self.read(|view| {
+            let mut erased = Vec::new();
+            for (kind, name, erasure) in &covered {
+                let is_empty = match *kind == RowKind::Key as u8 {
+                    true => view.get_versions(name)?.versions.is_empty(),
+                    false => view.list_items(name, None, 1)?.is_empty(),
+                };
+                erased.extend(is_empty.then_some((*kind, name, *erasure)));
+            }
+            Ok(erased)
+        })?;
+        if erased.is_empty() {
+            return Ok(());
+        }
+        let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
+        for (kind, name, erasure) in erased {
+            let (_, name_bytes, hash) = build_row_id(RowKind::Key, name);
+            let mut delete =
+                transaction.prepare_cached("DELETE FROM reads WHERE kind = ? AND name_bytes = ? AND hash = ?")?;
+            delete.execute(params![kind, name_bytes, hash])?;
+            transaction
+                .prepare_cached("INSERT OR IGNORE INTO erasures VALUES (?)")?
+                .execute([postcard::to_stdvec(erasure)?])?;
+        }
+        transaction.commit()?;
+        // The unused parts of a page may have copies of moved rows.
+        Ok(connection.execute_batch("PRAGMA temp_store = MEMORY; VACUUM")?)
+    }
 }

@@ -145,6 +145,29 @@ fn erased_value_does_not_return_after_hundreds_of_later_actors() {
 }
 
 #[test]
+fn erased_value_does_not_return_after_its_compaction_and_hundreds_of_later_actors() {
+    for has_earlier_erasure in [false, true] {
+        let mut world = ArchivedWorld::create();
+        world.authority.set_archive_progress(ArchiveProgress::Through(u64::MAX));
+        let backup = world.log.clone();
+        put_and_sync(&mut world, LAPTOP, "health/overwritten");
+        world.sync(PHONE);
+        put_and_sync(&mut world, PHONE, "health/overwritten");
+        for index in 0..300 {
+            world.restart_device(PHONE);
+            world.get_store(PHONE).put(&format!("note/{index}"), "value").unwrap();
+        }
+        world.sync(PHONE);
+        world.log.compact().unwrap();
+        if has_earlier_erasure {
+            run_erasure(&mut world, erasure::Request::Erase { id: 2, prefix: "other/".into() });
+        }
+        restore_without_erasure(&mut world, backup, |_| {});
+        assert_eq!(list_keys(&mut world.log), [""; 0], "{has_earlier_erasure}");
+    }
+}
+
+#[test]
 fn reported_erasure_removes_its_keys_from_the_records_of_earlier_actions() {
     let mut world = ArchivedWorld::create();
     world.authority.set_archive_progress(ArchiveProgress::Through(u64::MAX));

@@ -115,6 +115,15 @@ impl Dispatcher {
         }
     }
 
+    /// Continues the backoff of another dispatcher.
+    pub fn with_failed_attempt_count(self, failed_attempt_count: u32) -> Self {
+        Self { failed_attempt_count, ..self }
+    }
+
+    pub fn get_failed_attempt_count(&self) -> u32 {
+        self.failed_attempt_count
+    }
+
     /// Reports whether stopping now could turn the effect into `unknown`, or lose a `Retry-After`.
     pub fn is_attempt_open(&self) -> bool {
         matches!(

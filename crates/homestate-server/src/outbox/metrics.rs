@@ -36,9 +36,13 @@ impl Outbox {
     /// Adds the current values to the `registry` of one scrape.
     pub fn register_metrics(&self, registry: &mut Registry) {
         let now_ms = jiff::Timestamp::now().as_millisecond();
+        let (waiting_count, oldest_waiting_ms) = self.backlog.lock().summarize_waiting_effects();
         let (backlog, oldest_ms) = {
             let effects = self.effects.lock();
-            (effects.len(), effects.values().filter_map(|task| task.committed_at_ms).min())
+            (
+                effects.len() + waiting_count,
+                effects.values().filter_map(|task| task.committed_at_ms).chain(oldest_waiting_ms).min(),
+            )
         };
         let closed_count = self.targets.values().filter(|target| target.is_suspended()).count();
         let gauges = [

@@ -1,7 +1,10 @@
 //! The cloud's executor: sends the effects in a household's outbox as signed webhooks.
 //!
-//! [`Dispatcher`] decides each step of one effect. This module does its I/O, with one task per effect.
+//! [`Dispatcher`] decides each step of one effect. This module does its I/O, with one task for each effect that the [`Backlog`] admits.
 
+mod backlog;
+#[cfg(test)]
+mod backlog_tests;
 mod capacity;
 #[cfg(test)]
 mod delivery_tests;
@@ -11,6 +14,7 @@ mod handover;
 mod message;
 mod metrics;
 mod node;
+mod resolver;
 mod response;
 mod send_deadline;
 #[cfg(test)]
@@ -38,7 +42,13 @@ use tokio::{
 };
 
 pub use self::webhook::WebhookConfig;
-use self::{capacity::Capacity, handover::ObservedStart, metrics::Counters, webhook::Target};
+use self::{
+    backlog::{Backlog, TargetIndex},
+    capacity::Capacity,
+    handover::ObservedStart,
+    metrics::Counters,
+    webhook::Target,
+};
 pub(crate) use self::{
     capacity::MAX_CONNECTIONS,
     node::{observe_activation, observe_append, sweep_shards},
@@ -51,6 +61,10 @@ const DEFAULT_KIND: &str = "*";
 /// Beyond a target's timeout, the time that a drain allows for the start record and the outcome.
 const DRAIN_MARGIN: Duration = Duration::from_secs(10);
 const LISTING_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// An effect keeps its task for this many failed attempts, which take about 3 s, even if others wait for one.
+const MIN_ATTEMPTS_PER_TURN: u32 = 4;
+/// It exceeds every backoff, so only the wait for a `Retry-After` is interrupted for another effect's turn.
+const MAX_TURN_SLEEP: Duration = Duration::from_secs(80);
 
 /// The way to a household's authority.
 pub trait OutboxAuthority: Send + Sync + 'static {
@@ -80,6 +94,14 @@ struct Task {
     committed_at_ms: Option<i64>,
 }
 
+/// Why a dispatcher has stopped.
+enum TurnEnd {
+    /// It has the outcome if this dispatcher recorded one.
+    Finished(Option<Outcome>),
+    /// The effect is still pending, and another one waits for a task.
+    Yielded { failed_attempt_count: u32 },
+}
+
 type Tasks<K> = Mutex<HashMap<K, Task>>;
 
 pub struct Outbox {
@@ -87,6 +109,8 @@ pub struct Outbox {
     capacity: Capacity,
     listings: Tasks<HouseholdId>,
     effects: Tasks<(HouseholdId, ActionId)>,
+    /// It is locked before `effects`.
+    backlog: Mutex<Backlog>,
     /// Each attempt holds it shared from its start record to its outcome, and a drain takes it for good.
     attempts: RwLock<()>,
     counters: Counters,
@@ -103,6 +127,7 @@ impl Outbox {
             capacity: Capacity::new(),
             listings: Tasks::default(),
             effects: Tasks::default(),
+            backlog: Mutex::new(Backlog::new()),
             attempts: RwLock::new(()),
             counters: Counters::new(),
         }))
@@ -128,23 +153,22 @@ impl Outbox {
     /// Dispatches the household's pending effects in the background. Call it when its outbox may
     /// have one: after a commit, and when this node starts to lead the household.
     pub fn dispatch_effects(self: &Arc<Self>, authority: Arc<dyn OutboxAuthority>, household: HouseholdId) {
-        if !register_task(&self.listings, household, None) {
+        if !register_task(&self.listings, household) {
             return;
         }
         let outbox = self.clone();
         tokio::spawn(async move {
             loop {
                 let term = authority.get_led_term(household);
-                match authority.submit_request(household, Request::GetOutbox).await {
-                    Ok(Response::Outbox(entries)) => entries.into_iter().for_each(|(id, entry)| {
-                        outbox.spawn_effect(authority.clone(), (household, id), entry, term);
-                    }),
+                let entries = match authority.submit_request(household, Request::GetOutbox).await {
+                    Ok(Response::Outbox(entries)) => entries,
                     _ if authority.is_leader(household) => {
                         sleep(LISTING_RETRY_DELAY).await;
                         continue;
                     }
-                    _ => {}
-                }
+                    _ => Default::default(),
+                };
+                outbox.start_effects(&authority, household, entries, term);
                 if finish_task(&outbox.listings, &household) {
                     return;
                 }
@@ -165,56 +189,114 @@ impl Outbox {
         }
     }
 
-    fn spawn_effect(
+    /// Makes the running tasks of `entries` repeat, and starts those of the others that the backlog admits.
+    fn start_effects(
         self: &Arc<Self>,
-        authority: Arc<dyn OutboxAuthority>,
-        key: (HouseholdId, ActionId),
-        OutboxEntry { kind, start, committed_at_ms }: OutboxEntry,
+        authority: &Arc<dyn OutboxAuthority>,
+        household: HouseholdId,
+        entries: homestate_core::contract::Outbox,
         term: Option<u64>,
     ) {
-        if !register_task(&self.effects, key.clone(), committed_at_ms) {
-            return;
+        let (mut backlog, mut effects) = (self.backlog.lock(), self.effects.lock());
+        let mut waiting = BTreeMap::<_, Vec<_>>::new();
+        for (id, entry) in entries {
+            let key = (household, id);
+            match effects.get_mut(&key) {
+                Some(task) => task.is_repeated = true,
+                None => waiting.entry(self.find_target_index(&entry.kind)).or_default().push((key.1, entry)),
+            }
         }
-        let outbox = self.clone();
-        tokio::spawn(async move {
-            let mut observed = ObservedStart { start, term };
-            loop {
-                let outcome = outbox.run_effect(&*authority, key.0, key.1.clone(), &kind, &mut observed).await;
-                outcome.inspect(|&outcome| outbox.counters.add_outcomes(outcome, 1));
-                if finish_task(&outbox.effects, &key) {
-                    return;
+        backlog.start_tasks(
+            household,
+            waiting,
+            |id, OutboxEntry { kind, start, committed_at_ms }, failed_attempt_count| {
+                effects.insert((household, id.clone()), Task { is_repeated: false, committed_at_ms });
+                let observed = ObservedStart { start, term };
+                tokio::spawn(self.clone().run_task(
+                    authority.clone(),
+                    (household, id),
+                    kind,
+                    observed,
+                    failed_attempt_count,
+                ));
+            },
+        );
+    }
+
+    async fn run_task(
+        self: Arc<Self>,
+        authority: Arc<dyn OutboxAuthority>,
+        key: (HouseholdId, ActionId),
+        kind: String,
+        mut observed: ObservedStart,
+        failed_attempt_count: u32,
+    ) {
+        let (household, target) = (key.0, self.find_target_index(&kind));
+        loop {
+            let end = self.run_effect(&*authority, &key, &kind, &mut observed, failed_attempt_count).await;
+            let mut backlog = self.backlog.lock();
+            match end {
+                TurnEnd::Finished(outcome) => {
+                    outcome.inspect(|&outcome| self.counters.add_outcomes(outcome, 1));
+                    if !finish_task(&self.effects, &key) {
+                        continue;
+                    }
+                    backlog.finish_task(household, target, 0);
+                    if !backlog.has_waiting_effects(household, target) {
+                        return;
+                    }
+                }
+                TurnEnd::Yielded { failed_attempt_count } => {
+                    self.effects.lock().remove(&key);
+                    backlog.finish_task(household, target, failed_attempt_count);
                 }
             }
-        });
+            return self.dispatch_effects(authority, household);
+        }
+    }
+
+    fn find_target_index(&self, kind: &str) -> TargetIndex {
+        [kind, DEFAULT_KIND].into_iter().find_map(|kind| self.targets.keys().position(|other| other == kind))
     }
 
     fn find_target(&self, kind: &str) -> Option<&Target> {
-        self.targets.get(kind).or_else(|| self.targets.get(DEFAULT_KIND))
+        self.targets.values().nth(self.find_target_index(kind)?)
     }
 
-    /// Runs one dispatcher until it stops, and returns the outcome that it recorded.
+    /// Runs one dispatcher until it stops or gives up its turn. The large futures are boxed, because most tasks sleep.
     async fn run_effect(
         &self,
         authority: &dyn OutboxAuthority,
-        household: HouseholdId,
-        id: ActionId,
+        &(household, ref id): &(HouseholdId, ActionId),
         kind: &str,
         observed: &mut ObservedStart,
-    ) -> Option<Outcome> {
+        initial_failure_count: u32,
+    ) -> TurnEnd {
         let target = self.find_target(kind);
         let is_idempotent = target.is_some_and(Target::is_idempotent);
-        let (mut dispatcher, started_at) = (Dispatcher::new(id.clone(), target.map(Target::get_terms)), Instant::now());
+        let dispatcher = Dispatcher::new(id.clone(), target.map(Target::get_terms));
+        let (mut dispatcher, started_at) =
+            (dispatcher.with_failed_attempt_count(initial_failure_count), Instant::now());
+        let has_waiting_effects = || self.backlog.lock().has_waiting_effects(household, self.find_target_index(kind));
         let (mut input, mut connection, mut attempt) = (Input::Timer, None, None);
         loop {
             let command = dispatcher.handle_input(input, started_at.elapsed().as_millis() as u64, rand::random());
             if let Command::Stop(outcome) = command {
-                return outcome;
+                return TurnEnd::Finished(outcome);
+            }
+            let failed_attempt_count = dispatcher.get_failed_attempt_count();
+            // The backoff has passed, so the next effect makes the attempt that is due.
+            if command == Command::Connect
+                && failed_attempt_count >= MIN_ATTEMPTS_PER_TURN.max(initial_failure_count.saturating_add(1))
+                && has_waiting_effects()
+            {
+                return TurnEnd::Yielded { failed_attempt_count };
             }
             if !dispatcher.is_attempt_open() {
                 drop((connection.take(), attempt.take()));
                 authority.wait_until_resumed(household).await;
                 if !authority.is_leader(household) {
-                    return None;
+                    return TurnEnd::Finished(None);
                 }
             }
             input = match (command, target) {
@@ -223,25 +305,30 @@ impl Outbox {
                         request,
                         Request::FinishEffect { .. } | Request::ReleaseEffect { .. } | Request::DeferEffect { .. }
                     );
-                    if handover::can_wait(target) && !ends_attempt {
-                        observed.wait_for_predecessor(authority, household, &id).await?;
+                    if handover::can_wait(target)
+                        && !ends_attempt
+                        && Box::pin(observed.wait_for_predecessor(authority, household, id)).await.is_none()
+                    {
+                        return TurnEnd::Finished(None);
                     }
                     let is_renewed = !is_idempotent && dispatcher.is_attempt_open();
                     let response = tokio::select! {
                         response = authority.submit_request(household, request) => response,
-                        never = handover::renew_start(authority, household, &id), if is_renewed => match never {},
+                        never = handover::renew_start(authority, household, id), if is_renewed => match never {},
                     };
                     Input::Response(response.inspect_err(|error| tracing::info!(%household, "outbox: {error:#}")).ok())
                 }
                 (Command::Connect, Some(target)) => {
                     let permit = self.capacity.acquire_permit(household).await;
-                    match target.open_connection().await {
+                    match Box::pin(target.open_connection()).await {
                         Ok(opened) => {
                             (connection, attempt) = (Some(opened), Some((permit, self.attempts.read().await)))
                         }
                         Err(error) => {
                             self.counters.connection_failures.inc();
-                            tracing::warn!(%household, kind, "cannot reach the webhook target: {error:#}");
+                            if target.admit_warning() {
+                                tracing::warn!(%household, kind, "cannot reach the webhook target: {error:#}");
+                            }
                         }
                     }
                     Input::Connection { is_open: connection.is_some() }
@@ -250,14 +337,22 @@ impl Outbox {
                     let connection = connection.take().expect("a dispatcher sends only after it has connected");
                     connection.set_deadline(authority.get_send_deadline(household));
                     let delivery = tokio::select! {
-                        delivery = target.send_effect(connection, household, &dispatch) => delivery,
-                        never = handover::renew_start(authority, household, &id), if !is_idempotent => match never {},
+                        delivery = Box::pin(target.send_effect(connection, household, &dispatch)) => delivery,
+                        never = handover::renew_start(authority, household, id), if !is_idempotent => match never {},
                     };
                     self.counters.requests.inc_by(u64::from(delivery != Delivery::NotSent));
                     Input::Delivery(delivery)
                 }
                 (Command::Sleep { duration_ms }, _) => {
-                    sleep(Duration::from_millis(duration_ms)).await;
+                    let mut remaining = Duration::from_millis(duration_ms);
+                    while remaining > MAX_TURN_SLEEP {
+                        sleep(MAX_TURN_SLEEP).await;
+                        remaining -= MAX_TURN_SLEEP;
+                        if !dispatcher.is_attempt_open() && has_waiting_effects() {
+                            return TurnEnd::Yielded { failed_attempt_count };
+                        }
+                    }
+                    sleep(remaining).await;
                     Input::Timer
                 }
                 (command, _) => unreachable!("a dispatcher with no target issued {command:?}"),
@@ -267,10 +362,10 @@ impl Outbox {
 }
 
 /// Returns whether the caller must start the task. Otherwise the running one repeats.
-fn register_task<K: Eq + Hash>(tasks: &Tasks<K>, key: K, committed_at_ms: Option<i64>) -> bool {
+fn register_task<K: Eq + Hash>(tasks: &Tasks<K>, key: K) -> bool {
     let mut tasks = tasks.lock();
     let task = tasks.entry(key).and_modify(|task| task.is_repeated = true);
-    !task.or_insert(Task { is_repeated: false, committed_at_ms }).is_repeated
+    !task.or_insert(Task { is_repeated: false, committed_at_ms: None }).is_repeated
 }
 
 /// Returns whether the task has ended, which it has unless it was requested again.

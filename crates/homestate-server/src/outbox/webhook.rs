@@ -26,6 +26,7 @@ use tower_service::Service;
 
 use super::{
     message::{Secrets, build_request},
+    resolver::SharedResolver,
     response::{interpret_response, is_compressed, parse_retry_after},
     send_deadline::{DeadlineStream, SendState},
 };
@@ -38,6 +39,10 @@ const MAX_CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const GONE_SUSPENSION: Duration = Duration::from_secs(3600);
 /// Bounds the delay that one response's `Retry-After` imposes on other effects.
 const MAX_THROTTLE_SUSPENSION: Duration = Duration::from_secs(60);
+/// The least time between two warnings about one target's connections.
+const WARNING_INTERVAL: Duration = Duration::from_secs(1);
+
+type Connector = HttpsConnector<HttpConnector<SharedResolver>>;
 
 /// Where the cloud runs the effects of one action kind. Devices never supply any part of it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,7 +73,9 @@ pub(super) struct Target {
     timeout: Duration,
     /// How long after the first start an attempt may begin, so that it ends within the target's window.
     retry_window_ms: Option<u64>,
-    connector: HttpsConnector<HttpConnector>,
+    connector: Connector,
+    /// When a failed connection was last logged.
+    warning_time: Mutex<Option<Instant>>,
     suspended_until: Mutex<Option<Instant>>,
 }
 
@@ -101,6 +108,7 @@ impl Target {
                 .idempotency_window_s
                 .map(|window_s| (window_s - config.timeout_s).saturating_mul(1000)),
             connector: build_connector(config)?,
+            warning_time: Mutex::new(None),
             suspended_until: Mutex::new(None),
         })
     }
@@ -123,6 +131,15 @@ impl Target {
 
     pub fn end_suspension(&self) {
         *self.suspended_until.lock() = None;
+    }
+
+    /// Returns true at most once in [`WARNING_INTERVAL`].
+    pub fn admit_warning(&self) -> bool {
+        let mut warning_time = self.warning_time.lock();
+        warning_time.take_if(|time| time.elapsed() >= WARNING_INTERVAL);
+        let is_due = warning_time.is_none();
+        warning_time.get_or_insert_with(Instant::now);
+        is_due
     }
 
     /// Resolves the host and completes the TCP and TLS handshakes. An error proves that no request left.
@@ -229,7 +246,7 @@ pub(crate) fn parse_secure_url(text: &str) -> Result<Uri> {
     Ok(url)
 }
 
-fn build_connector(config: &WebhookConfig) -> Result<HttpsConnector<HttpConnector>> {
+fn build_connector(config: &WebhookConfig) -> Result<Connector> {
     let timeout = Duration::from_secs(config.timeout_s);
     let Some(path) = &config.ca_file else { return build_https_connector(None, timeout) };
     let connector = build_https_connector(Some(&crate::files::read_text(path)?), timeout);
@@ -237,7 +254,7 @@ fn build_connector(config: &WebhookConfig) -> Result<HttpsConnector<HttpConnecto
 }
 
 /// It trusts the certificates in `ca_pem`, or else the public roots.
-pub(crate) fn build_https_connector(ca_pem: Option<&str>, timeout: Duration) -> Result<HttpsConnector<HttpConnector>> {
+pub(crate) fn build_https_connector(ca_pem: Option<&str>, timeout: Duration) -> Result<Connector> {
     let mut roots = rustls::RootCertStore::empty();
     match ca_pem {
         None => roots.extend(webpki_roots::TLS_SERVER_ROOTS.iter().cloned()),
@@ -253,7 +270,7 @@ pub(crate) fn build_https_connector(ca_pem: Option<&str>, timeout: Duration) -> 
         .with_safe_default_protocol_versions()?
         .with_root_certificates(roots)
         .with_no_client_auth();
-    let connector = build_tcp_connector(GaiResolver::new(), timeout);
+    let connector = build_tcp_connector(SharedResolver::new(GaiResolver::new()), timeout);
     Ok(HttpsConnectorBuilder::new().with_tls_config(tls).https_or_http().enable_http1().wrap_connector(connector))
 }
 

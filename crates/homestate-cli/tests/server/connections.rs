@@ -163,6 +163,25 @@ async fn more_devices_than_connections_all_commit_and_converge() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_evicted_device_in_the_background_returns_after_the_retry_delay() {
+    let cluster = Cluster::start_with(|options| {
+        options.nodes.truncate(1);
+        (options.admission.max_connection_count, options.admission.retry_after_ms) = (1, 200);
+    })
+    .await;
+    let household = cluster.create_household().await;
+    let phone = create_device(&cluster, 1, household, 1);
+    phone.device.start_background_sync();
+    phone.device.sync().await.unwrap();
+    phone.device.set_application_state(ApplicationState::Background);
+    wait_until("a new connection evicts the phone", async || {
+        cluster.connect(1, household, 2).await.put("rule/lock", "closed").await.is_ok()
+    })
+    .await;
+    wait_for_key(&phone.device, "rule/lock").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_idle_device_in_the_foreground_leaves_a_paused_node() {
     let cluster = Cluster::start().await;
     let household = cluster.create_household().await;

@@ -280,16 +280,19 @@ impl Driver<'_> {
     /// Returns how much longer than its backoff a device with nothing to send waits for a new connection.
     fn draw_idle_delay(&mut self, error: &Error) -> Duration {
         let random = &*self.context.options.random;
-        let mut delay = match error {
-            Error::Closed(CloseReason::Evicted { retry_after_ms }) => Duration::from_millis(*retry_after_ms),
-            _ => self.backoff.draw_background_delay(random),
-        };
-        if self.is_in_background() {
-            // A load balancer that closes idle connections would otherwise cause a handshake each time.
-            delay = delay.max(draw_background_interval(random).saturating_sub(self.dial_time.elapsed()));
+        let is_in_background = self.is_in_background();
+        if is_in_background {
             self.priority.enter_background(self.context);
         }
-        delay
+        if let Error::Closed(CloseReason::Evicted { retry_after_ms }) = error {
+            return Duration::from_millis(*retry_after_ms);
+        }
+        let delay = self.backoff.draw_background_delay(random);
+        match is_in_background {
+            // A load balancer that closes idle connections would otherwise cause a handshake each time.
+            true => delay.max(draw_background_interval(random).saturating_sub(self.dial_time.elapsed())),
+            false => delay,
+        }
     }
 
     /// Waits for at most `max_backoff` of the backoff, and for `idle_delay` more while there is nothing to send.

@@ -140,14 +140,32 @@ impl ExportedItems {
         Ok(entries.map(|entry| entry.map(|(key, _)| convert_key(key))))
     }
 
-    fn read_next_item(&mut self) -> Result<Option<Item>> {
+    /// Returns the next item's key, and its versions in their order.
+    fn read_next_key(&mut self) -> Result<Option<(String, Vec<LocatedVersion>)>> {
         while let Some((key, state)) = self.versions.read_next_key(&mut self.merge)? {
             if !state.is_absent() && !self.later_erasures.covers(&key, 0) {
-                let versions = state.versions.into_iter().map(|located| self.load_version(located));
-                return Ok(Some(Item::new(convert_key(key), versions.collect::<Result<_>>()?)));
+                let mut versions = Vec::from_iter(state.versions);
+                versions.sort_unstable_by_key(|located| located.version);
+                return Ok(Some((convert_key(key), versions)));
             }
         }
         Ok(None)
+    }
+
+    /// Yields the items' versions in their order, and loads one value at a time, because a conflict may have the size of
+    /// the quota. The first version of each item comes with its key.
+    pub fn into_versions(mut self) -> impl Iterator<Item = Result<(Option<String>, LiveVersion)>> {
+        let mut remaining = Vec::new().into_iter();
+        let mut read_version = move || {
+            let mut new_key = None;
+            if remaining.len() == 0 {
+                let Some((key, versions)) = self.read_next_key()? else { return Ok(None) };
+                (new_key, remaining) = (Some(key), versions.into_iter());
+            }
+            let located = remaining.next().expect("an item that is not absent has a version");
+            Ok(Some((new_key, self.load_version(located)?)))
+        };
+        std::iter::from_fn(move || read_version().transpose())
     }
 
     fn load_version(&mut self, located: LocatedVersion) -> Result<LiveVersion> {
@@ -161,7 +179,10 @@ impl Iterator for ExportedItems {
     type Item = Result<Item>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        self.read_next_item().transpose()
+        let item = self.read_next_key().transpose()?.and_then(|(key, versions)| {
+            Ok(Item::new(key, versions.into_iter().map(|located| self.load_version(located)).collect::<Result<_>>()?))
+        });
+        Some(item)
     }
 }
 

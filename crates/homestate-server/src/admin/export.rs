@@ -13,7 +13,11 @@ use base64::{Engine, engine::general_purpose::STANDARD};
 use futures::stream;
 use homestate_api::MAX_PAGE_VALUE_BYTES;
 use homestate_backup::{BackupError, CurrentLog, ExportContext, ExportedItems};
-use homestate_core::{Error, HouseholdId, item::Item, view::ItemView};
+use homestate_core::{
+    Error, HouseholdId,
+    item::{Item, LiveVersion},
+    view::ItemView,
+};
 use parking_lot::Mutex;
 use serde::Serialize;
 
@@ -24,7 +28,7 @@ use crate::{
     http::JsonBody,
 };
 
-/// A part of the response takes no further item once it has this much.
+/// A part of the response takes no further version once it has this much.
 const CHUNK_BYTES: usize = 256 << 10;
 const LIST_PAGE_ITEMS: usize = 1024;
 /// An export waits this long for the archive to reach the present. If its store is down, the export fails anyway.
@@ -108,7 +112,7 @@ fn encode_export(
     let iter_text = |text: &str| iter::once(Ok(text.into()));
     let omitted_scopes = serde_json::Value::from(items.get_omitted_scopes());
     let parts = iter_text(&format!(r#"{{"done":true,"omitted_scopes":{omitted_scopes},"items":["#))
-        .chain(encode_elements(items.map(|item| item.map(convert_item))))
+        .chain(encode_items(items))
         .chain(iter_text(r#"],"later_keys":["#))
         .chain(encode_elements(later_keys))
         .chain(iter_text("]}"));
@@ -162,11 +166,24 @@ async fn add_current_keys(node: &Arc<Node>, household: HouseholdId, items: &mut 
     .await
 }
 
-fn convert_item(Item { key, versions }: Item) -> ExportedItem {
-    let versions = versions.into_iter().map(|live| ExportedVersion {
-        version: live.version,
-        device: live.device,
-        value_base64: live.value.map(|value| STANDARD.encode(value)),
-    });
-    ExportedItem { key, versions: versions.collect() }
+/// Yields the text of a list of [`ExportedItem`], one version at a time.
+fn encode_items(items: ExportedItems) -> impl Iterator<Item = NodeResult<Vec<u8>>> {
+    let mut versions = items.into_versions().peekable();
+    iter::from_fn(move || {
+        let result =
+            versions.next()?.map_err(NodeError::from).and_then(|(key, LiveVersion { version, device, value, .. })| {
+                let start = key.map(|key| format!(r#"{{"key":{},"versions":["#, serde_json::Value::from(key)));
+                let mut text = start.unwrap_or_default().into_bytes();
+                let version =
+                    ExportedVersion { version, device, value_base64: value.map(|value| STANDARD.encode(value)) };
+                serde_json::to_writer(&mut text, &version).map_err(NodeError::from_storage)?;
+                text.extend(match versions.peek() {
+                    Some(Ok((Some(_), _))) => &b"]},"[..],
+                    Some(_) => b",",
+                    None => b"]}",
+                });
+                Ok(text)
+            });
+        Some(result)
+    })
 }

@@ -1,5 +1,9 @@
 //! Input limits. They are enforced before the local save, never during replication.
 
+use std::marker::PhantomData;
+
+use serde::{Deserialize, Deserializer, de};
+
 use crate::{Error, Result, scope_id::ScopeId};
 
 pub const MAX_KEY_BYTES: usize = 1024;
@@ -11,6 +15,10 @@ pub const VALUE_OVERHEAD_BYTES: usize = 32;
 /// Counts keys, values and [`WRITE_OVERHEAD_BYTES`] for each write.
 pub const MAX_TRANSACTION_BYTES: usize = 8 << 20;
 pub const WRITE_OVERHEAD_BYTES: usize = 16;
+/// Follows from [`MAX_TRANSACTION_BYTES`], because no key is empty.
+pub const MAX_WRITES_PER_TRANSACTION: usize = MAX_TRANSACTION_BYTES / (WRITE_OVERHEAD_BYTES + 1);
+/// Far above the limit of any other list of a request, whose validation names that limit.
+pub const MAX_PARSED_ENTRIES: usize = 100_000;
 pub const MAX_READS_PER_ACTION: usize = 10_000;
 /// Bounds the prefixes of a [`crate::delegation::Delegation`]. Each adds a system write to its transaction.
 pub const MAX_ALLOWED_PREFIXES: usize = 256;
@@ -85,4 +93,38 @@ pub(crate) fn validate_count(field: &str, count: usize, limit: usize) -> Result<
         return Err(Error::InvalidInput(format!("{field} has {count} entries; the limit is {limit}")));
     }
     Ok(())
+}
+
+/// Fails at the entry after `MAX_COUNT`, so that an oversized list is not parsed into many times the size of its text.
+pub fn deserialize_list<'de, D: Deserializer<'de>, T: Deserialize<'de>, const MAX_COUNT: usize>(
+    deserializer: D,
+) -> Result<Vec<T>, D::Error> {
+    struct ListVisitor<T>(usize, PhantomData<T>);
+
+    impl<'de, T: Deserialize<'de>> de::Visitor<'de> for ListVisitor<T> {
+        type Value = Vec<T>;
+
+        fn expecting(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+            formatter.write_str("a sequence")
+        }
+
+        fn visit_seq<A: de::SeqAccess<'de>>(self, mut access: A) -> Result<Vec<T>, A::Error> {
+            let mut entries = Vec::with_capacity(access.size_hint().unwrap_or(0).min(MAX_READS_PER_ACTION));
+            while let Some(entry) = access.next_element()? {
+                if entries.len() == self.0 {
+                    return Err(de::Error::custom(format!("the list exceeds its limit with over {} entries", self.0)));
+                }
+                entries.push(entry);
+            }
+            Ok(entries)
+        }
+    }
+    deserializer.deserialize_seq(ListVisitor(MAX_COUNT, PhantomData))
+}
+
+/// [`deserialize_list`] with [`MAX_PARSED_ENTRIES`].
+pub fn deserialize_short_list<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    deserializer: D,
+) -> Result<Vec<T>, D::Error> {
+    deserialize_list::<_, _, MAX_PARSED_ENTRIES>(deserializer)
 }

@@ -35,7 +35,11 @@ pub struct SubmitAction {
     pub session: Option<String>,
     /// The client's reads of keys that the action writes. They select what those writes supersede,
     /// and the gate does not check them.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(
+        default,
+        skip_serializing_if = "Vec::is_empty",
+        deserialize_with = "homestate_core::limits::deserialize_short_list"
+    )]
     pub session_reads: Vec<ReadToken>,
 }
 

@@ -23,7 +23,11 @@ pub struct SubmitGroup {
     pub overwrite: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub session: Option<String>,
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(
+        default,
+        skip_serializing_if = "Vec::is_empty",
+        deserialize_with = "homestate_core::limits::deserialize_short_list"
+    )]
     pub session_reads: Vec<ReadToken>,
 }
 

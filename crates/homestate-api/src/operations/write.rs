@@ -82,6 +82,7 @@ pub struct ItemWrite {
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Write {
+    #[serde(deserialize_with = "limits::deserialize_list::<_, _, { limits::MAX_WRITES_PER_TRANSACTION }>")]
     pub writes: Vec<ItemWrite>,
     /// Sets `overwrite` in each write.
     #[serde(default, skip_serializing_if = "is_false")]

@@ -4,7 +4,9 @@ use std::{cmp::Reverse, collections::BTreeMap};
 
 use super::{ACTION_PREFIX, ActionId, ActionList, ActionQuery, ActionRecord, ActionStatus, Spend};
 use crate::{
-    DeviceId, Error, Position, Result, membership,
+    DeviceId, Error, Position, Result,
+    limits::MAX_PAGE_VALUE_BYTES,
+    membership,
     model::record::{end_orphaned_effect, visit_records},
     scope::Scopes,
     view::ItemView,
@@ -64,7 +66,19 @@ pub(super) fn add_origin(view: &mut dyn ItemView, status: &mut ActionStatus, rec
     Ok(())
 }
 
+/// Estimates the size of the parts of `status` that have no small limit.
+fn count_value_bytes(status: &ActionStatus) -> usize {
+    /// The text of a version, or what a key or a change has beyond the key.
+    const ENTRY_BYTES: usize = 32;
+    let keys = status.changed_keys.iter().chain(status.changes.iter().map(|change| &change.key));
+    status.result.as_ref().map_or(0, |result| result.as_str().len())
+        + status.detail.as_ref().map_or(0, String::len)
+        + keys.map(|key| key.len() + ENTRY_BYTES).sum::<usize>()
+        + status.write_versions.len() * ENTRY_BYTES
+}
+
 /// Returns a page of the recorded actions and of `unfinished`, which are the stored statuses of a device's entries.
+/// With a `limit` it also ends at [`MAX_PAGE_VALUE_BYTES`].
 pub fn query_actions(
     view: &mut dyn ItemView,
     query: &ActionQuery,
@@ -78,16 +92,24 @@ pub fn query_actions(
     let members = BTreeMap::from_iter(
         membership::list_devices_and_sign_ins(view)?.into_iter().map(|own| (own.device, own.member)),
     );
-    let (mut page, mut has_more) = (BTreeMap::new(), false);
+    let max_bytes = query.limit.map_or(usize::MAX, |_| MAX_PAGE_VALUE_BYTES);
+    // `next_key` is the first key after the page, so far.
+    let (mut page, mut page_bytes, mut next_key) = (BTreeMap::new(), 0, None);
     let mut add_status = |mut status: ActionStatus| {
         status.member = members.get(&status.device).cloned().or(status.member);
         let decoded = if status.has_stored_form() { scopes.decode_status(status) } else { Some(status) };
         if let Some(status) = decoded.filter(|status| query.matches(status))
             && let key = SortKey::new(&status)
             && after.as_ref().is_none_or(|after| key < *after)
+            && next_key.as_ref().is_none_or(|next_key| key > *next_key)
         {
+            page_bytes += count_value_bytes(&status);
             page.insert(Reverse(key), status);
-            has_more |= page.len() > limit && page.pop_last().is_some();
+            while (page.len() > limit || (page.len() > 1 && page_bytes > max_bytes))
+                && let Some((Reverse(key), status)) = page.pop_last()
+            {
+                (next_key, page_bytes) = (Some(key), page_bytes - count_value_bytes(&status));
+            }
         }
     };
     let identify = |status: ActionStatus| (ActionId::new(&status.request_id, status.device), status);
@@ -99,5 +121,8 @@ pub fn query_actions(
     })?;
     unfinished.into_values().for_each(add_status);
     let actions = Vec::from_iter(page.into_values());
-    Ok(ActionList { next_page: actions.last().filter(|_| has_more).map(ActionStatus::format_next_page), actions })
+    Ok(ActionList {
+        next_page: actions.last().filter(|_| next_key.is_some()).map(ActionStatus::format_next_page),
+        actions,
+    })
 }

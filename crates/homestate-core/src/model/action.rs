@@ -100,7 +100,7 @@ pub struct Action {
     /// Defaults to the weakest class that the policy allows for `kind`.
     #[serde(default)]
     pub consistency: Option<Consistency>,
-    #[serde(default)]
+    #[serde(default, deserialize_with = "crate::limits::deserialize_short_list")]
     pub reads: Vec<ReadToken>,
     /// The caller saw every version of the items that were in conflict when it read them.
     #[serde(default)]
@@ -114,7 +114,7 @@ pub struct Action {
     #[serde(default)]
     pub idempotency_key: Option<String>,
     /// Devices that must synchronize after the gate first receives the action. They force the gate.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "crate::limits::deserialize_short_list")]
     pub fresh_from: Vec<DeviceId>,
     #[serde(default)]
     pub expires_in_s: Option<u64>,
@@ -126,7 +126,7 @@ pub struct Action {
     pub payload: Option<JsonText>,
     /// Request ids of this principal's earlier actions. The action is held until each has committed and its effect, if any,
     /// has succeeded. Their writes do not make its reads stale.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "crate::limits::deserialize_short_list")]
     pub depends_on: Vec<String>,
     /// As `writes`, applied with the outcome `succeeded`.
     #[serde(default)]

@@ -20,6 +20,7 @@ pub const MAX_GROUP_ACTIONS: usize = 100;
 pub struct ActionGroup {
     /// Identifies the group among those of its principal. A retry passes the same actions.
     pub group_id: String,
+    #[serde(deserialize_with = "crate::limits::deserialize_short_list")]
     pub actions: Vec<Action>,
 }
 

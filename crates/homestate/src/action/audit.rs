@@ -20,11 +20,23 @@ impl Store {
     /// Returns up to `limit` of the actions that follow `after` in the order of [`Self::list_actions`].
     pub fn list_actions_page(&self, after: Option<&ActionId>, limit: usize) -> Result<Vec<ActionStatus>> {
         let last = after.map(|id| self.audit_action(&format!("{}:{}", id.device, id.request_id))).transpose()?;
-        let page = last.map(|audit| audit.status.format_next_page());
-        Ok(self.query_actions(&ActionQuery { limit: Some(limit), page, ..ActionQuery::default() })?.actions)
+        let (mut page, mut actions) = (last.map(|audit| audit.status.format_next_page()), Vec::new());
+        loop {
+            let list = self.query_actions(&ActionQuery {
+                limit: Some(limit - actions.len()),
+                page,
+                ..ActionQuery::default()
+            })?;
+            actions.extend(list.actions);
+            page = list.next_page;
+            if page.is_none() || actions.len() == limit {
+                return Ok(actions);
+            }
+        }
     }
 
-    /// Returns a page of those of [`Self::list_actions`] that match `query`.
+    /// Returns a page of those of [`Self::list_actions`] that match `query`. With a `limit`, it also ends at 4 MiB of
+    /// results, so only `next_page` tells whether more follow.
     pub fn query_actions(&self, query: &ActionQuery) -> Result<ActionList> {
         self.actions.lock().run_query(self, |step, entries| {
             let unfinished = entries.iter().map(|entry| get_entry_status(step, entry)).collect::<Result<_>>()?;

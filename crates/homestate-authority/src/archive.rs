@@ -154,6 +154,11 @@ impl Authority {
         self.archive_progress = progress;
     }
 
+    /// Reports whether the session's store is not known to be active, so that no round takes its input.
+    pub fn is_withheld(&self, id: super::SessionId, progress: ArchiveProgress) -> bool {
+        self.sessions.get(&id).is_some_and(|session| session.is_withheld(progress))
+    }
+
     /// Returns the lowest position for whose archiving a session, a reply or a grant waits.
     pub fn get_awaited_archive_position(&self) -> Option<Position> {
         let sessions = self.sessions.values().filter_map(|session| session.get_awaited_position(self.archive_progress));

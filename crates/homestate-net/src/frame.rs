@@ -68,6 +68,10 @@ impl<S> Framed<S> {
         &self.stream
     }
 
+    pub fn get_mut(&mut self) -> &mut S {
+        &mut self.stream
+    }
+
     /// Returns the stream and the bytes that were read past the last frame. Flush first.
     pub fn into_parts(self) -> (S, Bytes) {
         (self.stream, self.input.into_bytes())
@@ -96,6 +100,28 @@ impl<S> Framed<S> {
     /// Returns the bytes that have been read, and that no returned frame holds yet.
     pub fn get_buffered_bytes(&self) -> usize {
         self.input.get_buffered_bytes()
+    }
+
+    /// Returns the length of the next frame's body and what has arrived of it, unless that is all of it.
+    pub fn get_incomplete_body(&self) -> Option<(usize, &[u8])> {
+        self.input.get_next_body().filter(|(body_bytes, prefix)| prefix.len() < *body_bytes)
+    }
+
+    /// Returns the frame's previewer. The caller reads the rest of the frame with [`Self::poll_read_bytes`].
+    pub fn discard_incomplete_frame(&mut self) -> Option<Previewer> {
+        assert!(self.get_incomplete_body().is_some(), "the next frame is not incomplete");
+        self.input = InputBuffer::default();
+        self.previewer.as_mut().map(std::mem::take)
+    }
+
+    /// Yields the bytes that are queued and not yet written.
+    pub fn iter_output(&self) -> impl Iterator<Item = &[u8]> {
+        self.output.iter_chunks()
+    }
+
+    /// The caller writes the bytes of [`Self::iter_output`] to the stream before the next flush.
+    pub fn discard_output(&mut self) {
+        self.output = OutputQueue::default();
     }
 
     /// Whether every queued frame has been written and flushed.
@@ -171,15 +197,38 @@ impl<S: AsyncRead + Unpin> Framed<S> {
         }
     }
 
-    fn poll_read_input(&mut self, context: &mut Context<'_>, max_bytes: usize) -> Poll<Result<()>> {
-        with_thread_buffer(|buffer| {
-            let mut buffer = ReadBuf::new(&mut buffer[..max_bytes]);
-            ready!(Pin::new(&mut self.stream).poll_read(context, &mut buffer))?;
-            self.input.push_bytes(buffer.filled());
-            self.received_bytes += buffer.filled().len() as u64;
-            Poll::Ready(if buffer.filled().is_empty() { Err(Error::Closed) } else { Ok(()) })
+    /// Reads at least one and at most `max_bytes` bytes that bypass the input buffer, and passes them to `consume`.
+    pub fn poll_read_bytes<T>(
+        &mut self,
+        context: &mut Context<'_>,
+        max_bytes: usize,
+        consume: impl FnOnce(&[u8]) -> T,
+    ) -> Poll<Result<T>> {
+        poll_read_stream(&mut self.stream, context, max_bytes.min(MAX_READ_BYTES), |bytes| {
+            self.received_bytes += bytes.len() as u64;
+            consume(bytes)
         })
     }
+
+    fn poll_read_input(&mut self, context: &mut Context<'_>, max_bytes: usize) -> Poll<Result<()>> {
+        poll_read_stream(&mut self.stream, context, max_bytes, |bytes| {
+            self.received_bytes += bytes.len() as u64;
+            self.input.push_bytes(bytes);
+        })
+    }
+}
+
+fn poll_read_stream<T>(
+    stream: &mut (impl AsyncRead + Unpin),
+    context: &mut Context<'_>,
+    max_bytes: usize,
+    consume: impl FnOnce(&[u8]) -> T,
+) -> Poll<Result<T>> {
+    with_thread_buffer(|buffer| {
+        let mut buffer = ReadBuf::new(&mut buffer[..max_bytes]);
+        ready!(Pin::new(stream).poll_read(context, &mut buffer))?;
+        Poll::Ready(if buffer.filled().is_empty() { Err(Error::Closed) } else { Ok(consume(buffer.filled())) })
+    })
 }
 
 impl<S: AsyncWrite + Unpin> Framed<S> {
@@ -193,11 +242,25 @@ impl<S: AsyncWrite + Unpin> Framed<S> {
     }
 
     pub fn poll_flush(&mut self, context: &mut Context<'_>) -> Poll<Result<()>> {
+        self.poll_flush_in_parts(context, None)
+    }
+
+    /// No write has more than `max_write_bytes`, which bounds what a TLS stream buffers for a full socket.
+    pub fn poll_flush_in_parts(
+        &mut self,
+        context: &mut Context<'_>,
+        max_write_bytes: Option<usize>,
+    ) -> Poll<Result<()>> {
         if !self.needs_flush {
             return Poll::Ready(Ok(()));
         }
         while self.queued_bytes() > 0 {
-            match ready!(poll_write_buf(Pin::new(&mut self.stream), context, &mut self.output))? {
+            let (stream, output) = (Pin::new(&mut self.stream), &mut self.output);
+            let result = match max_write_bytes {
+                Some(max_bytes) => poll_write_buf(stream, context, &mut output.take(max_bytes)),
+                None => poll_write_buf(stream, context, output),
+            };
+            match ready!(result)? {
                 0 => return Poll::Ready(Err(Error::Closed)),
                 byte_count => self.sent_bytes += byte_count as u64,
             }

@@ -35,6 +35,7 @@ pub use frame::{Framed, decode_frame};
 pub use homestate_core::{encoding, shared_bytes};
 pub use identity::{DeviceIdentity, Identity, MAX_MEMBER_BYTES, validate_member};
 pub use invite::{Invite, InviteSecret};
+pub use preview::Previewer;
 pub use protocol::{Priority, Protocol};
 pub use proxy::HttpProxy;
 pub use tls::{

@@ -66,7 +66,7 @@ impl OutputQueue {
         }
     }
 
-    fn iter_chunks(&self) -> impl Iterator<Item = &[u8]> {
+    pub fn iter_chunks(&self) -> impl Iterator<Item = &[u8]> {
         let mut start = self.copied_offset;
         let payloads = self.shared.iter().map(|(offset, payload)| (*offset, &payload[..]));
         let pairs = payloads.chain([(self.copied.len(), &[][..])]);

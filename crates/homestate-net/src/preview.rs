@@ -5,28 +5,45 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use homestate_core::wire::resumption::{MIN_PREVIEWED_BYTES, PREVIEW_DELAY_MS, PREVIEW_INTERVAL_MS, build_preview};
+use homestate_core::wire::{
+    Message,
+    resumption::{MIN_PREVIEWED_BYTES, PREVIEW_DELAY_MS, PREVIEW_INTERVAL_MS, build_preview},
+};
 use tokio::time::Instant;
 
 /// The state for one frame.
 #[derive(Debug, Default)]
-pub(crate) struct Previewer {
+pub struct Previewer {
     due_time: Option<Instant>,
     previewed_bytes: usize,
 }
 
 impl Previewer {
     /// Returns the encoded preview of the new bytes of `prefix`, if one is due or the stream `has_ended`.
-    pub fn poll_preview(&mut self, prefix: &[u8], frame_bytes: usize, has_ended: bool) -> Option<Bytes> {
-        if frame_bytes < MIN_PREVIEWED_BYTES || prefix.len() == self.previewed_bytes {
+    pub(crate) fn poll_preview(&mut self, prefix: &[u8], frame_bytes: usize, has_ended: bool) -> Option<Bytes> {
+        if frame_bytes < MIN_PREVIEWED_BYTES {
+            return None;
+        }
+        self.poll_with(prefix.len(), has_ended, |start| Some((build_preview(prefix, start)?, prefix.len())))
+    }
+
+    /// Returns the encoded preview if one is due. `build` gets the offset at which it starts, and also returns its end.
+    pub fn poll_with(
+        &mut self,
+        received_bytes: usize,
+        has_ended: bool,
+        build: impl FnOnce(usize) -> Option<(Message, usize)>,
+    ) -> Option<Bytes> {
+        if received_bytes == self.previewed_bytes {
             return None;
         }
         let now = Instant::now();
         if now < *self.due_time.get_or_insert(now + Duration::from_millis(PREVIEW_DELAY_MS)) && !has_ended {
             return None;
         }
-        let preview = postcard::to_stdvec(&build_preview(prefix, self.previewed_bytes)?).ok()?;
-        (self.due_time, self.previewed_bytes) = (Some(now + Duration::from_millis(PREVIEW_INTERVAL_MS)), prefix.len());
+        let (preview, end) = build(self.previewed_bytes)?;
+        let preview = postcard::to_stdvec(&preview).ok()?;
+        (self.due_time, self.previewed_bytes) = (Some(now + Duration::from_millis(PREVIEW_INTERVAL_MS)), end);
         Some(preview.into())
     }
 }

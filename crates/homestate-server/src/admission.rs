@@ -9,8 +9,8 @@
 //! costs almost nothing. An urgent handshake keeps its share. If too many wait even so, or too many bulk bytes are in memory, the node is overloaded and
 //! refuses new sessions that need bulk work.
 //!
-//! A frame is charged as its bytes arrive. Only complete uploads, which a commit frees, stop the reading of large frames:
-//! an incomplete one on a slow link must not block other households.
+//! Only complete uploads, which a commit frees, stop the reading of large frames. What waits for a slow link or for the
+//! archive gets a share of the byte limit, so that it cannot overload the node.
 
 use std::{
     collections::VecDeque,
@@ -107,6 +107,8 @@ pub struct Admission {
     state: Mutex<State>,
     /// Follows `upload_byte_count`, so that a read of a socket takes no lock.
     has_upload_room: AtomicBool,
+    /// Follows `byte_count` in the same way.
+    is_memory_scarce: AtomicBool,
     /// The time that all bulk steps, and all steps of handshakes, have waited for their permits.
     wait_times_us: [AtomicU64; 2],
 }
@@ -123,25 +125,51 @@ pub struct Charge {
 
 impl Charge {
     pub fn resize(&mut self, byte_count: usize) {
-        let previous_bytes = std::mem::replace(&mut self.byte_count, byte_count);
+        self.resize_within(byte_count, usize::MAX);
+    }
+
+    /// For a buffer that waits for a slow link. Returns false, and changes nothing, if the node would then have less
+    /// than a quarter of its limit free.
+    pub fn try_resize(&mut self, byte_count: usize) -> bool {
+        self.resize_within(byte_count, self.admission.config.max_bulk_bytes / 4 * 3)
+    }
+
+    pub fn get_admission(&self) -> &Arc<Admission> {
+        &self.admission
+    }
+
+    fn resize_within(&mut self, byte_count: usize, max_total_bytes: usize) -> bool {
+        let previous_bytes = self.byte_count;
         if byte_count == previous_bytes {
-            return;
+            return true;
         }
         let mut state = self.admission.state.lock();
-        state.byte_count = state.byte_count - previous_bytes + byte_count;
+        let total_bytes = state.byte_count - previous_bytes + byte_count;
+        if total_bytes > max_total_bytes {
+            return false;
+        }
+        (state.byte_count, self.byte_count) = (total_bytes, byte_count);
+        self.admission.is_memory_scarce.store(total_bytes >= self.admission.config.max_bulk_bytes / 2, Relaxed);
         if self.is_upload {
             state.upload_byte_count = state.upload_byte_count - previous_bytes + byte_count;
             let has_room = state.upload_byte_count < self.admission.config.max_bulk_bytes;
             self.admission.has_upload_room.store(has_room, Relaxed);
         }
         self.admission.grant_permits(state);
+        true
     }
 }
 
 impl Admission {
     pub fn new(config: AdmissionConfig, permit_count: usize) -> Arc<Self> {
         let state = Mutex::new(State { free_permit_count: permit_count, ..State::default() });
-        Arc::new(Self { config, state, has_upload_room: AtomicBool::new(true), wait_times_us: Default::default() })
+        Arc::new(Self {
+            config,
+            state,
+            has_upload_room: AtomicBool::new(true),
+            is_memory_scarce: AtomicBool::new(false),
+            wait_times_us: Default::default(),
+        })
     }
 
     /// Queues at once. Resolves to `None` only for the start of a handshake that was displaced.
@@ -194,6 +222,16 @@ impl Admission {
     /// Reports whether a session may read a large frame.
     pub fn has_upload_room(&self) -> bool {
         self.has_upload_room.load(Relaxed)
+    }
+
+    /// Reports whether half of the byte limit is in use.
+    pub fn is_memory_scarce(&self) -> bool {
+        self.is_memory_scarce.load(Relaxed)
+    }
+
+    /// Reports whether the bytes in use exceed the limit by `margin_bytes`.
+    pub fn exceeds_byte_limit(&self, margin_bytes: usize) -> bool {
+        self.get_byte_count() >= self.config.max_bulk_bytes.saturating_add(margin_bytes)
     }
 
     /// Reports whether a new session that needs bulk work should be refused.

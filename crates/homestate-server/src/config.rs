@@ -134,12 +134,14 @@ pub struct AdmissionConfig {
     pub max_connection_count: usize,
     /// The TLS handshakes in progress. Further connections wait in the listen queue.
     pub max_handshake_count: usize,
-    /// The connections to the HTTP listener. Further ones wait in the listen queue.
+    /// The connections to the HTTP listener. A further one replaces an idle one, or waits in the listen queue.
     pub max_http_connection_count: usize,
     /// The webhook requests in progress. Further effects wait.
     pub max_webhook_connection_count: usize,
     /// The bulk bytes that the node holds between receiving and committing or sending them.
     pub max_bulk_bytes: usize,
+    /// The disk space for the frames of slow links that have no room in `max_bulk_bytes`.
+    pub max_spool_bytes: u64,
     /// While this many households wait for bulk capacity, new sessions that need it are refused.
     pub max_bulk_waiter_count: usize,
     /// For each household's devices together, and again for the cloud service. Further requests are refused.
@@ -156,6 +158,7 @@ impl Default for AdmissionConfig {
             max_http_connection_count: 16_384,
             max_webhook_connection_count: crate::outbox::MAX_CONNECTIONS,
             max_bulk_bytes: 256 << 20,
+            max_spool_bytes: 16 << 30,
             max_bulk_waiter_count: 512,
             max_household_requests_per_second: 5000,
             retry_after_ms: 2000,

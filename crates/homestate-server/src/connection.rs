@@ -6,7 +6,6 @@ use std::{
     time::Duration,
 };
 
-use bytes::Bytes;
 use homestate_core::{
     limits::MAX_MESSAGE_BYTES,
     wire::{CloseReason, Message},
@@ -16,7 +15,12 @@ use prometheus_client::metrics::gauge::Gauge;
 use tokio::{net::TcpStream, time::timeout};
 use tokio_util::either::Either;
 
-use crate::{Node, admission::Charge, connection_table::Slot, forward::RelayStream, household::host::Limits};
+use crate::{
+    Node,
+    budgeted_frames::{BudgetedFrames, Frame},
+    connection_table::Slot,
+    forward::RelayStream,
+};
 
 pub(crate) type Stream = TlsStream<TcpStream>;
 
@@ -47,23 +51,20 @@ struct DirectState {
 }
 
 pub(crate) struct Connection {
-    pub framed: Framed<Either<Stream, RelayStream>>,
+    pub framed: BudgetedFrames<Either<Stream, RelayStream>>,
     /// Of the device issuer that authenticated the device.
     pub issuer_number: u32,
     direct: Option<DirectState>,
-    /// For the frame that is arriving.
-    input_charge: Charge,
-}
-
-/// Returns `byte_count`, or 0 if it is too small to count against the node's limit.
-pub(crate) fn count_bulk_bytes(byte_count: usize) -> usize {
-    if byte_count > Limits::PRODUCTION.max_live_bytes { byte_count } else { 0 }
 }
 
 impl Connection {
     fn new(node: &Node, stream: Either<Stream, RelayStream>, issuer_number: u32) -> Self {
-        let (framed, input_charge) = (Framed::new(stream, MAX_MESSAGE_BYTES), node.admission.charge_bytes(0));
-        Self { framed, issuer_number, direct: None, input_charge }
+        let mut framed = Framed::new(stream, MAX_MESSAGE_BYTES);
+        // A relaying node forwards the previews of its own connection.
+        if matches!(framed.get_ref(), Either::Left(_)) {
+            framed = framed.with_previews();
+        }
+        Self { framed: BudgetedFrames::new(framed, &node.admission, node.spool.clone()), issuer_number, direct: None }
     }
 
     pub fn from_device(
@@ -74,9 +75,7 @@ impl Connection {
         slot: Slot,
     ) -> Box<Self> {
         let connection = Self::new(node, Either::Left(stream), issuer_number);
-        // A relaying node forwards the previews of its own connection.
-        let framed = connection.framed.with_previews();
-        Box::new(Self { framed, direct: Some(DirectState { identity, slot }), ..connection })
+        Box::new(Self { direct: Some(DirectState { identity, slot }), ..connection })
     }
 
     pub fn from_node(node: &Node, stream: RelayStream, issuer_number: u32) -> Box<Self> {
@@ -103,19 +102,18 @@ impl Connection {
         self.direct.as_mut().map_or(Poll::Pending, |direct| direct.slot.poll_eviction(context))
     }
 
-    pub fn poll_receive_frame(&mut self, context: &mut Context<'_>) -> Poll<homestate_net::Result<Bytes>> {
-        let initial_bytes = self.framed.received_bytes();
+    pub fn poll_receive_frame(&mut self, context: &mut Context<'_>) -> Poll<homestate_net::Result<Frame>> {
+        let initial_bytes = self.framed.get_received_bytes();
         let result = self.framed.poll_receive_frame(context);
-        if self.framed.received_bytes() != initial_bytes {
+        if self.framed.get_received_bytes() != initial_bytes {
             self.record_activity();
         }
-        self.input_charge.resize(count_bulk_bytes(self.framed.get_buffered_bytes()));
         result
     }
 
     /// Closes the device's socket at once, also on a relaying node.
     pub fn abort(self: Box<Self>) {
-        if let (Either::Right(stream), _) = self.framed.into_parts() {
+        if let Either::Right(stream) = self.framed.into_stream() {
             stream.abort();
         }
     }
@@ -127,7 +125,7 @@ impl Connection {
         let exchange = async {
             reason.map(|reason| framed.queue(&Message::Close(reason))).transpose()?;
             framed.shutdown().await?;
-            let mut stream = framed.into_parts().0;
+            let mut stream = framed.into_stream();
             Ok::<_, homestate_net::Error>(tokio::io::copy(&mut stream, &mut tokio::io::sink()).await?)
         };
         let eviction = async {
@@ -150,10 +148,14 @@ impl Connection {
                 return Poll::Ready(Ok(false));
             }
             let _ = self.framed.poll_flush(context)?;
-            while homestate_net::decode_frame::<Message>(&ready!(self.poll_receive_frame(context))?)?
-                != Message::Restart
-            {}
-            Poll::Ready(Ok(true))
+            loop {
+                // A spooled frame is too large for a `Restart`.
+                if let Frame::Resident(body) = ready!(self.poll_receive_frame(context))?
+                    && homestate_net::decode_frame::<Message>(&body)? == Message::Restart
+                {
+                    return Poll::Ready(Ok(true));
+                }
+            }
         })
         .await
     }

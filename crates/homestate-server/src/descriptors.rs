@@ -35,7 +35,7 @@ pub fn raise_descriptor_limit() -> io::Result<u64> {
 pub(crate) fn fit_descriptor_limit(config: &mut Config, limit: usize) {
     let (admission, storage) = (&mut config.admission, &mut config.storage);
     let mut remaining = limit - (limit / 4).min(MAX_INTERNAL_DESCRIPTORS);
-    // A forwarded request has a second connection, to the leader.
+    // An HTTP request may open a file, or cause a connection to another node.
     let shares = [
         (&mut storage.max_open_files, 1, limit / 8),
         (&mut admission.max_handshake_count, 1, limit / 8),

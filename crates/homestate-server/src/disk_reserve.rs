@@ -156,6 +156,9 @@ fn compute_limits(space: FreeSpace, inodes: Option<FreeInodes>) -> (Option<u64>,
 pub(crate) fn start_disk_monitor(node: &Arc<Node>) -> io::Result<JoinHandle<()>> {
     let node = node.clone();
     let monitor = move || loop {
+        if let Err(error) = node.spool.free_disk_space() {
+            tracing::debug!(%error, "the spool keeps its unused blocks");
+        }
         let margin_ms = update_own_allowance(&node).unwrap_or_else(|error| {
             tracing::error!(%error, "cannot read the free disk space");
             u64::MAX
@@ -184,6 +187,7 @@ fn update_own_allowance(node: &Node) -> homestate_storage::Result<u64> {
     }
     node.disk_reserve
         .update_state(|state| (state.own_allowance_bytes, state.usable_bytes) = (allowance_bytes, Some(usable_bytes)));
+    node.spool.set_spare_disk_bytes(free_bytes.saturating_sub(reserve_bytes));
     let spare_inode_count =
         inodes.map_or(u64::MAX, |inodes| inodes.uncommitted_count.saturating_sub(inodes.reserve_count));
     Ok((free_bytes.saturating_sub(reserve_bytes) / MAX_FILL_BYTES_PER_MS)

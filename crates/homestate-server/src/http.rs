@@ -25,7 +25,6 @@ use homestate_core::{Error, limits::MAX_MESSAGE_BYTES};
 use serde::de::DeserializeOwned;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
-    sync::Semaphore,
     time::timeout,
 };
 use tokio_rustls::TlsAcceptor;
@@ -36,6 +35,7 @@ use crate::{
     connection::Stream,
     credentials::Api,
     events, forward, health,
+    http_connections::{HttpConnections, limit_long_requests, track_activity},
     listener::HANDSHAKE_TIMEOUT,
     metrics,
     proxy_protocol::ClientListener,
@@ -73,15 +73,19 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for JsonBody<T> {
     }
 }
 
-fn build_routes(node: &Arc<Node>) -> Router<Arc<Node>> {
+/// `connections` is `None` for the requests of other nodes, which share one connection.
+fn build_routes(node: &Arc<Node>, connections: Option<&Arc<HttpConnections>>) -> Router<Arc<Node>> {
     let budget = MemoryBudget::new(MEMORY_BUDGET_BYTES);
     let protect = |routes: Router<Arc<Node>>, api: Api| {
-        routes
+        let mut routes = routes
             .route_layer(from_fn_with_state((node.clone(), api), recheck_token))
             .route_layer(from_fn_with_state(node.clone(), forward::forward_to_leader))
             .route_layer(from_fn_with_state(node.clone(), crate::archive::check_route_open))
-            .route_layer(from_fn_with_state(budget.clone(), limit_memory))
-            .route_layer(from_fn_with_state((node.clone(), api), check_token))
+            .route_layer(from_fn_with_state(budget.clone(), limit_memory));
+        if let Some(connections) = connections.filter(|_| api == Api::Service) {
+            routes = routes.route_layer(from_fn_with_state(connections.clone(), limit_long_requests));
+        }
+        routes.route_layer(from_fn_with_state((node.clone(), api), check_token))
     };
     let admin_routes = admin::build_router().route_layer(from_fn_with_state(node.clone(), admin::check_change_tag));
     Router::new()
@@ -98,17 +102,21 @@ fn build_routes(node: &Arc<Node>) -> Router<Arc<Node>> {
 }
 
 pub(crate) async fn serve_clients(node: Arc<Node>, listener: ClientListener, tls: Option<TlsAcceptor>) {
-    let connections = Arc::new(Semaphore::new(node.config.admission.max_http_connection_count));
-    let routes = build_routes(&node).layer(DefaultBodyLimit::max(MAX_BODY_BYTES)).with_state(node);
-    while let Ok(permit) = connections.clone().acquire_owned().await {
+    let connections = HttpConnections::new(node.config.admission.max_http_connection_count);
+    let routes = build_routes(&node, Some(&connections))
+        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        .layer(from_fn_with_state(connections.clone(), track_activity))
+        .with_state(node);
+    loop {
         let (incoming, routes, tls) = (listener.accept_client().await, routes.clone(), tls.clone());
+        let (permit, connections) = (connections.acquire_permit().await, connections.clone());
         tokio::spawn(async move {
             let Some((stream, client)) = incoming.identify_client().await else { return };
             match tls {
-                None => CLIENT_ADDRESS.scope(client, serve_connection(routes, stream)).await,
+                None => CLIENT_ADDRESS.scope(client, serve_client(&connections, routes, stream)).await,
                 Some(tls) => {
                     if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await {
-                        CLIENT_ADDRESS.scope(client, serve_connection(routes, stream)).await;
+                        CLIENT_ADDRESS.scope(client, serve_client(&connections, routes, stream)).await;
                     }
                 }
             }
@@ -119,7 +127,7 @@ pub(crate) async fn serve_clients(node: Arc<Node>, listener: ClientListener, tls
 
 pub(crate) async fn serve_forwarded_connection(node: &Arc<Node>, stream: Stream) {
     let routes = node.forwarded_routes.get_or_init(|| {
-        build_routes(node)
+        build_routes(node, None)
             .route(forward::SUBMIT_PATH, post(forward::handle_submit))
             .route(forward::ARCHIVE_WAIT_PATH, post(forward::handle_archive_wait))
             .route(forward::MAP_VERSION_PATH, get(forward::handle_map_version))
@@ -133,11 +141,17 @@ pub(crate) async fn serve_forwarded_connection(node: &Arc<Node>, stream: Stream)
             .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
             .with_state(node.clone())
     });
-    serve_connection(routes.clone(), stream).await;
+    if let Err(error) = forward::serve_requests(routes.clone(), stream).await {
+        tracing::debug!(%error, "a connection with forwarded requests failed");
+    }
 }
 
-async fn serve_connection(routes: Router, stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static) {
-    if let Err(error) = homestate_api::http::serve_connection(routes, stream).await {
+async fn serve_client(
+    connections: &HttpConnections,
+    routes: Router,
+    stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+) {
+    if let Err(error) = connections.serve_connection(routes, stream).await {
         tracing::debug!(%error, "an HTTP connection failed");
     }
 }

@@ -10,10 +10,12 @@
 
 pub mod admin;
 mod admission;
+mod allocator;
 mod announcements;
 mod archive;
 mod authentication;
 mod bootstrap;
+mod budgeted_frames;
 pub mod config;
 mod connection;
 mod connection_table;
@@ -29,6 +31,7 @@ mod forward;
 mod health;
 pub mod household;
 mod http;
+mod http_connections;
 mod join_secret;
 pub mod launcher;
 mod listener;
@@ -43,6 +46,7 @@ mod service_api;
 mod settings;
 mod sign_in;
 mod simulation;
+mod spool;
 pub mod state_machine;
 mod supervisor;
 pub mod test_controls;

@@ -162,6 +162,7 @@ pub(crate) async fn serve_metrics(State(node): State<Arc<Node>>) -> NodeResult<i
         ("active_households", "Households with a session or request", node.households.count_active() as u64),
         ("bulk_waiters", "Households that wait for bulk capacity", node.admission.get_waiter_count() as u64),
         ("bulk_bytes", "Bulk bytes in memory", node.admission.get_byte_count() as u64),
+        ("spool_bytes", "Frames of slow links on disk", node.spool.get_byte_count()),
         (
             "bulk_upload_bytes",
             "Complete uploads that wait for their commit",

@@ -43,6 +43,7 @@ pub struct Node {
     pub(crate) households: Households,
     pub(crate) connections: Arc<crate::connection_table::ConnectionTable>,
     pub(crate) admission: Arc<Admission>,
+    pub(crate) spool: Arc<crate::spool::Spool>,
     pub(crate) rate_limiter: RateLimiter,
     pub(crate) archive: crate::archive::Archive,
     pub(crate) feed: crate::events::FeedState,

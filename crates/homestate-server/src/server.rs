@@ -48,6 +48,7 @@ pub(crate) const FIRST_START_VARIABLE: &str = "HOMESTATE_FIRST_START";
 
 /// Runs a node until SIGINT or SIGTERM. Call it outside any runtime.
 pub fn run_server(mut config: Config, secrets: NodeSecrets) -> Result<()> {
+    crate::allocator::configure_allocator();
     if let Err(error) = crate::raise_descriptor_limit() {
         tracing::warn!(%error, "cannot raise the descriptor limit");
     }
@@ -217,6 +218,7 @@ fn start_node(config: Config, secrets: NodeSecrets, worker_count: usize) -> Resu
         consensus,
         // Two permits for each worker keep it busy while some steps wait for the disk.
         admission: Admission::new(config.admission.clone(), 2 * worker_count),
+        spool: crate::spool::Spool::new(config.data_directory.clone(), config.admission.max_spool_bytes),
         rate_limiter: crate::rate_limit::RateLimiter::new(config.admission.max_household_requests_per_second),
         connections: ConnectionTable::new(config.admission.max_connection_count),
         http_forwarder: HttpForwarder::new(proxy_connector.clone()),

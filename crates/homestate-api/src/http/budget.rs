@@ -12,6 +12,7 @@ use std::{
 use axum::{
     body::{Body, Bytes, HttpBody},
     extract::{Request, State},
+    http::Method,
     middleware::Next,
     response::Response,
 };
@@ -20,25 +21,36 @@ use hyper::body::{Frame, SizeHint};
 use tokio::time::{Instant, timeout_at};
 
 use super::{MAX_BODY_BYTES, MemoryBudget, MemoryReservation, PAGE_BYTES};
-use crate::{Access, Availability, Error, Result, list_operations};
+use crate::{Access, Availability, EVENTS_PATH, Error, Result, list_operations};
 
 /// A body of at most this size needs no reservation. It is also the size in which a response is handed to the socket.
 pub const SMALL_BODY_BYTES: usize = 64 << 10;
 /// A request's body is in memory as text, as parsed values and as the log entry made from them.
 const BODY_COPY_COUNT: usize = 4;
+/// What a small write takes beyond its text, once it is parsed and while it is saved.
+const OBJECT_BYTES: usize = 640;
 /// A body has this long to arrive, and one more second for each `SMALL_BODY_BYTES` that it has delivered.
 const BODY_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Returns the access of the operation that `path` names. Any other path may be a write.
+pub fn find_access(path: &str) -> Access {
+    let is_match = |name: &str| path.strip_suffix(name).is_some_and(|base| base.ends_with('/'));
+    let matches = list_operations(Availability::Device).filter(|operation| is_match(operation.name));
+    let default = if path == EVENTS_PATH { Access::Read } else { Access::Write };
+    matches.max_by_key(|operation| operation.name.len()).map_or(default, |operation| operation.access)
+}
+
+/// Returns the household that `path` names. The event feed has a share of its own, as a household does.
+pub fn find_share_name(path: &str) -> Option<&str> {
+    path.split('/').skip_while(|segment| *segment != "households").nth(1).or((path == EVENTS_PATH).then_some(path))
+}
 
 /// Middleware for authenticated requests. The handler gets a complete body, and a [`MemoryReservation`].
 pub async fn limit_memory(State(budget): State<MemoryBudget>, request: Request, next: Next) -> Result<Response> {
     let (mut parts, body) = request.into_parts();
-    let path = parts.uri.path();
-    let is_match = |name: &str| path.strip_suffix(name).is_some_and(|base| base.ends_with('/'));
-    let matches = list_operations(Availability::Device).filter(|operation| is_match(operation.name));
-    let access =
-        matches.max_by_key(|operation| operation.name.len()).map_or(Access::Write, |operation| operation.access);
-    let (is_paged, is_read) = (access == Access::ReadPage, access != Access::Write);
-    let reservation = budget.create_reservation(path.split('/').skip_while(|segment| *segment != "households").nth(1));
+    let (access, share_name) = (find_access(parts.uri.path()), find_share_name(parts.uri.path()));
+    let (is_paged, is_read) = (access == Access::ReadPage, access != Access::Write || parts.method == Method::GET);
+    let reservation = budget.create_reservation(share_name);
     let declared_bytes = body.size_hint().exact().map(|length| length as usize);
     let mut reader = BodyReader { body, start: Instant::now(), byte_count: 0 };
     let mut bytes = Vec::new();
@@ -57,17 +69,29 @@ pub async fn limit_memory(State(budget): State<MemoryBudget>, request: Request, 
         result?;
     }
 
+    let mut _object_reservation = None;
+    if let Some(object_budget) = budget.object_budget.as_ref().filter(|_| !is_small) {
+        let object_bytes = OBJECT_BYTES * bytes.iter().filter(|byte| **byte == b'{').count();
+        // The body's own reservation covers a few objects.
+        if object_bytes > bytes.len() {
+            _object_reservation
+                .insert(object_budget.create_reservation(share_name))
+                .reserve_bytes(object_bytes)
+                .await?;
+        }
+    }
+
     parts.extensions.insert(reservation.clone());
     let response = next.run(Request::from_parts(parts, bytes.into())).await;
     let response_bytes = response.body().size_hint().exact().unwrap_or(0) as usize;
     if response_bytes <= SMALL_BODY_BYTES {
         return Ok(response);
     }
-    if is_read && reservation.is_empty() {
-        // Waiting would keep the response in memory, and a read can be repeated.
-        reservation.reserve_with_timeout(response_bytes, Duration::ZERO).await?;
+    // Waiting would keep the response in memory. A request that has changed nothing can be repeated.
+    let result = reservation.try_resize(response_bytes);
+    if is_read || response.status().is_client_error() {
+        result?;
     }
-    reservation.shrink_to(response_bytes);
     Ok(response.map(|body| Body::new(ReservedBody { body, unsent: Bytes::new(), _reservation: reservation })))
 }
 
@@ -183,6 +207,41 @@ mod tests {
         }
         assert_eq!(unread.iter().filter(|response| response.status() == StatusCode::OK).count(), 6);
         assert_eq!(read_body(send_request(&budget, "/v1/households/b/list", "").await).await.len(), 5 * MIB);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn unread_event_pages_take_one_share_of_the_budget() {
+        let (budget, mut unread) = (MemoryBudget::new(64 * MIB), Vec::new());
+        for _ in 0..32 {
+            unread.push(send_request(&budget, EVENTS_PATH, "").await);
+        }
+        assert_eq!(unread.iter().filter(|response| response.status() == StatusCode::OK).count(), 6);
+        assert_eq!(read_body(send_request(&budget, "/v1/households/b/list", "").await).await.len(), 5 * MIB);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn page_above_its_reservation_is_counted_whole() {
+        let budget = MemoryBudget::new(64 * MIB);
+        let router = Router::new()
+            .route("/list", post(async || vec![7; 40 * MIB]))
+            .layer(from_fn_with_state(budget.clone(), limit_memory));
+        let request_page = || router.clone().oneshot(Request::post("/list").body(Body::empty()).unwrap());
+        let responses = [request_page().await.unwrap(), request_page().await.unwrap()];
+        assert_eq!(responses.each_ref().map(Response::status), [StatusCode::OK, StatusCode::SERVICE_UNAVAILABLE]);
+        assert_eq!(budget.permits.available_permits() * PERMIT_BYTES, 24 * MIB);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn bodies_of_many_objects_do_not_run_at_once() {
+        let handle_slowly = async || tokio::time::sleep(Duration::from_secs(60)).await;
+        let router = Router::new()
+            .route("/write", post(handle_slowly))
+            .layer(from_fn_with_state(MemoryBudget::new(64 * MIB), limit_memory));
+        let send_body =
+            |text: &str| router.clone().oneshot(Request::post("/write").body(text.repeat(100_000)).unwrap());
+        let responses = futures::future::join_all(["{},", "{},", "xyz"].map(send_body)).await;
+        let statuses = Vec::from_iter(responses.iter().flatten().map(|response| response.status().as_u16()));
+        assert_eq!(statuses, [200, 503, 200]);
     }
 
     /// Every page of its changes has 5 MiB.

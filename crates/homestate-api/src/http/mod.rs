@@ -21,7 +21,7 @@ use percent_encoding::percent_decode_str;
 use subtle::ConstantTimeEq;
 
 pub use self::{
-    budget::{SMALL_BODY_BYTES, limit_memory},
+    budget::{SMALL_BODY_BYTES, find_access, find_share_name, limit_memory},
     connection::{serve_connection, serve_connection_until},
     keep_alive::announce_close,
     openapi::build_openapi_document,

@@ -27,12 +27,20 @@ pub struct MemoryBudget {
     pub(super) permits: Arc<Semaphore>,
     max_bytes: usize,
     household_shares: Arc<Mutex<HashMap<String, Weak<Semaphore>>>>,
+    /// For the parsed objects of bodies, which are counted only once a body has its reservation.
+    pub(super) object_budget: Option<Arc<Self>>,
 }
 
 impl MemoryBudget {
     /// A request that needs more than `max_bytes`, or than its household's share, takes all of that.
     pub fn new(max_bytes: usize) -> Self {
-        Self { permits: build_semaphore(max_bytes), max_bytes, household_shares: Arc::default() }
+        let create_budget = |object_budget| Self {
+            permits: build_semaphore(max_bytes),
+            max_bytes,
+            household_shares: Arc::default(),
+            object_budget,
+        };
+        create_budget(Some(Arc::new(create_budget(None))))
     }
 
     /// Fails at once if `byte_count` is not free.
@@ -83,7 +91,7 @@ impl MemoryReservation {
         self.reserve_with_timeout(byte_count, RESERVATION_TIMEOUT).await
     }
 
-    pub(super) async fn reserve_with_timeout(&self, byte_count: usize, duration: Duration) -> Result<()> {
+    async fn reserve_with_timeout(&self, byte_count: usize, duration: Duration) -> Result<()> {
         self.lock_permits().clear();
         let acquire_permits = async {
             let mut permits = Vec::new();
@@ -92,11 +100,7 @@ impl MemoryReservation {
             }
             Some(permits)
         };
-        let permits = timeout(duration, acquire_permits).await.ok().flatten().ok_or_else(|| {
-            let message =
-                format!("requests use all {} bytes of the memory budget; this one did not run", self.max_bytes);
-            Error::new(ErrorCode::Unavailable, message)
-        })?;
+        let permits = timeout(duration, acquire_permits).await.ok().flatten().ok_or_else(|| self.build_refusal())?;
         *self.lock_permits() = permits;
         Ok(())
     }
@@ -107,8 +111,26 @@ impl MemoryReservation {
         }
     }
 
-    pub(super) fn is_empty(&self) -> bool {
-        self.lock_permits().is_empty()
+    /// Reserves `byte_count` in total, without waiting. A failure leaves the reservation as it was.
+    pub(super) fn try_resize(&self, byte_count: usize) -> Result<()> {
+        self.shrink_to(byte_count);
+        let mut permits = self.lock_permits();
+        let missing_count =
+            self.count_permits(byte_count) - permits.first().map_or(0, |permit| permit.num_permits() as u32);
+        let added = self.semaphores.iter().map(|semaphore| semaphore.clone().try_acquire_many_owned(missing_count));
+        let added = added.collect::<std::result::Result<Vec<_>, _>>().map_err(|_| self.build_refusal())?;
+        for (index, added) in added.into_iter().enumerate() {
+            match permits.get_mut(index) {
+                Some(permit) => permit.merge(added),
+                None => permits.push(added),
+            }
+        }
+        Ok(())
+    }
+
+    fn build_refusal(&self) -> Error {
+        let message = format!("requests use all {} bytes of the memory budget; this one did not run", self.max_bytes);
+        Error::new(ErrorCode::Unavailable, message)
     }
 
     fn count_permits(&self, byte_count: usize) -> u32 {

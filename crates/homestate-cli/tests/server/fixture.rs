@@ -80,6 +80,12 @@ impl Cluster {
         self.processes.list_processes().nodes.iter().find(|process| process.id == id).unwrap().pid
     }
 
+    pub fn read_peak_mib(&self, id: NodeId) -> u64 {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", self.get_pid(id))).unwrap();
+        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB")).unwrap();
+        peak.trim().parse::<u64>().unwrap() >> 10
+    }
+
     pub async fn create_household(&self) -> HouseholdId {
         self.admin.create_household(&CreateHousehold { name: "test".to_owned(), ..Default::default() }).await.unwrap()
     }

@@ -48,6 +48,8 @@ async fn wait_for_response(client: &mut Client, expected_id: u64) -> Result<(), 
 async fn overload_refuses_a_backlog_of_many_small_frames_and_serves_one_of_few() {
     let cluster = Cluster::start_with(|options| {
         (options.shard_count, options.admission.max_bulk_bytes) = (Some(1), 100_000);
+        // Unread output then has to stay in memory, as on a full disk.
+        options.admission.max_spool_bytes = 0;
     })
     .await;
     let (household, busy_household) = (cluster.create_household().await, cluster.create_household().await);

@@ -21,4 +21,5 @@ mod rebuild;
 mod revocation;
 mod service_reads;
 mod sessions;
+mod slow_links;
 mod uploads;

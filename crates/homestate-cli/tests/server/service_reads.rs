@@ -1,5 +1,7 @@
 //! The cloud service's reads: their consistency, and the threads and the memory that they take.
 
+mod limits;
+
 use std::{fs, path::PathBuf, time::Duration};
 
 use futures::future::join_all;
@@ -90,9 +92,7 @@ impl<'a> Service<'a> {
     }
 
     fn read_peak_mib(&self) -> u64 {
-        let status = fs::read_to_string(format!("/proc/{}/status", self.cluster.get_pid(self.node))).unwrap();
-        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB")).unwrap();
-        peak.trim().parse::<u64>().unwrap() >> 10
+        self.cluster.read_peak_mib(self.node)
     }
 
     /// Returns whether a thread that serves requests is blocked in the `open` of a file.

@@ -165,7 +165,11 @@ async fn device_that_stops_reading_delays_no_other_and_overload_refuses_only_new
 
 #[tokio::test]
 async fn session_that_waits_for_admission_gets_keepalives() {
-    let cluster = Cluster::start_with(|options| options.admission.max_bulk_bytes = 100_000).await;
+    // Without a spool, as on a full disk, unread output stays in memory.
+    let cluster = Cluster::start_with(|options| {
+        (options.admission.max_bulk_bytes, options.admission.max_spool_bytes) = (100_000, 0)
+    })
+    .await;
     let household = cluster.create_household().await;
     let (leader, _) = cluster.find_leader_and_follower(household).await;
     let mut clients = Vec::new();

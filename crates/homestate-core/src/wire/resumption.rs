@@ -61,13 +61,18 @@ enum Header {
 /// Returns the preview of `frame_prefix[previewed_bytes..]`, or `None` if the frame cannot be
 /// resumed or has no new byte of its message.
 pub fn build_preview(frame_prefix: &[u8], previewed_bytes: usize) -> Option<Message> {
-    let (offset, content) = match postcard::take_from_bytes(frame_prefix).ok()? {
-        (Header::Fragment { offset, .. }, content) => (offset, content),
-        _ => (0, frame_prefix),
+    build_range_preview(frame_prefix, previewed_bytes, frame_prefix.get(previewed_bytes..)?)
+}
+
+/// As [`build_preview`], for the `range` of the frame that begins at `start`. `frame_prefix` needs only its first fields.
+pub fn build_range_preview(frame_prefix: &[u8], start: usize, range: &[u8]) -> Option<Message> {
+    let (offset, header_bytes) = match postcard::take_from_bytes(frame_prefix).ok()? {
+        (Header::Fragment { offset, .. }, content) => (offset, frame_prefix.len() - content.len()),
+        _ => (0, 0),
     };
-    let skipped_bytes = previewed_bytes.saturating_sub(frame_prefix.len() - content.len());
-    let bytes = Bytes::copy_from_slice(content.get(skipped_bytes..).filter(|bytes| !bytes.is_empty())?);
-    let offset = offset.checked_add(skipped_bytes.try_into().ok()?)?;
+    let bytes =
+        Bytes::copy_from_slice(range.get(header_bytes.saturating_sub(start)..).filter(|bytes| !bytes.is_empty())?);
+    let offset = offset.checked_add(start.saturating_sub(header_bytes).try_into().ok()?)?;
     Some(Message::Fragment(Fragment { kind: FragmentKind::Preview, offset, bytes }))
 }
 

@@ -28,6 +28,8 @@ const RECORD_GROWTH_DIVISOR: usize = 8;
 const SMALL_INPUT_RECORD_COUNT: usize = 4;
 /// A reader whose buffer has fewer initialized bytes gets a copy, from a read of this size.
 const MIN_READ_BYTES: usize = 64 << 10;
+/// A reader that asks for at most this much may read no further for a long time, so one record's length is read for it.
+const MAX_PEEK_BYTES: usize = 4 << 10;
 /// This much unsent output, such as a session ticket, goes into one system call with the next write.
 const MAX_COMBINED_OUTPUT_BYTES: usize = 4 << 10;
 
@@ -70,6 +72,10 @@ impl<S> TlsStream<S> {
             received_bytes: received_bytes as u64,
             is_resumed,
         }
+    }
+
+    pub fn get_ref(&self) -> &S {
+        &self.stream
     }
 
     /// Reports whether the handshake used a session ticket in place of certificates.
@@ -119,7 +125,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> TlsStream<S> {
     }
 
     /// Reads from the stream at most once, and decrypts every record that is then complete. Returns the length of the
-    /// plaintext at the start of `buffer`, which has at least [`MIN_READ_BYTES`].
+    /// plaintext at the start of `buffer`, which has more than [`MAX_RECORD_BYTES`].
     fn poll_records(&mut self, context: &mut Context<'_>, buffer: &mut [u8]) -> Poll<io::Result<usize>> {
         let start = self.unprocessed_input.len().min(buffer.len());
         let mut end = start;
@@ -173,8 +179,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncRead for TlsStream<S> {
             }
             let (filled_bytes, initialized_bytes) = (target.filled().len(), target.initialized().len());
             if initialized_bytes - filled_bytes < MIN_READ_BYTES {
+                let read_bytes =
+                    if target.remaining() <= MAX_PEEK_BYTES { MAX_RECORD_BYTES + 1 } else { MIN_READ_BYTES };
                 this.plaintext = ready!(with_thread_buffer(|buffer| {
-                    let buffer = &mut buffer[..MIN_READ_BYTES];
+                    let buffer = &mut buffer[..read_bytes];
                     this.poll_records(context, buffer).map_ok(|byte_count| buffer[..byte_count].into())
                 }))?;
             } else if let byte_count @ 1.. =

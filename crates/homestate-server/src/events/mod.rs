@@ -10,13 +10,15 @@ pub mod shard;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use axum::{Json, extract::State};
+use axum::{Extension, Json, extract::State};
 use bytes::Bytes;
 use futures::{
     FutureExt,
     future::{join_all, select_all},
 };
-use homestate_api::{EventPage, FeedEvent, ListEvents, convert_timeout, parse_json, resolve_limit};
+use homestate_api::{
+    EventPage, FeedEvent, ListEvents, convert_timeout, http::MemoryReservation, parse_json, resolve_limit,
+};
 use homestate_consensus::ShardId;
 use homestate_storage::StoredEvent;
 use rand::seq::SliceRandom;
@@ -35,6 +37,8 @@ const ELECTION_TIMEOUT: Duration = Duration::from_secs(3);
 const ELECTION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Bounds the reads of a waiting request while commits wake it that are not archived, or not in its partition.
 const MIN_READ_INTERVAL: Duration = Duration::from_millis(10);
+/// An event with the longest names, in a leader's reply, in the page and as text.
+const EVENT_BYTES: usize = 3 << 10;
 
 enum ShardState {
     /// It has not been read, or has more events.
@@ -60,9 +64,15 @@ struct PageBuilder {
     events: Vec<FeedEvent>,
     limit: usize,
     is_reset: bool,
+    /// Covers a full page during a read, and nothing during a wait.
+    reservation: MemoryReservation,
 }
 
-pub(crate) async fn list_events(State(node): State<Arc<Node>>, body: Bytes) -> homestate_api::Result<Json<EventPage>> {
+pub(crate) async fn list_events(
+    State(node): State<Arc<Node>>,
+    Extension(reservation): Extension<MemoryReservation>,
+    body: Bytes,
+) -> homestate_api::Result<Json<EventPage>> {
     let request: ListEvents = parse_json(if body.is_empty() { b"{}" } else { &body })?;
     let (limit, wait) = (resolve_limit(request.limit)?, convert_timeout(request.wait_s.unwrap_or(0.0))?);
     let after = request.after.as_deref().map(FeedCursor::decode).transpose()?;
@@ -76,7 +86,7 @@ pub(crate) async fn list_events(State(node): State<Arc<Node>>, body: Bytes) -> h
     };
     let readers = partition.list_shards(u32::MAX).zip(cursors);
     let readers = readers.map(|(shard, cursor)| ShardReader { shard, cursor, state: ShardState::Due }).collect();
-    let mut builder = PageBuilder { node, partition, readers, events: Vec::new(), limit, is_reset };
+    let mut builder = PageBuilder { node, partition, readers, events: Vec::new(), limit, is_reset, reservation };
     builder.read_until_ready(wait).await?;
     let PageBuilder { readers, events, is_reset, .. } = builder;
     let has_more = readers.iter().any(|reader| !matches!(reader.state, ShardState::Drained(..)));
@@ -112,7 +122,10 @@ impl PageBuilder {
         loop {
             let read_at = Instant::now();
             self.add_new_shards();
+            let result = self.reservation.reserve_bytes(self.limit * EVENT_BYTES).await;
+            result.map_err(|error| NodeError::Unavailable(error.message))?;
             self.read_due_shards().await;
+            self.reservation.shrink_to(self.events.len() * EVENT_BYTES);
             let has_cursors = self.readers.iter().all(|reader| reader.cursor.is_some());
             if has_cursors && (self.is_reset || !self.events.is_empty() || self.has_due_shard()) {
                 return Ok(());

@@ -1,72 +1,41 @@
 //! Takes HTTP requests, and requests to an authority, to the leader of the household's shard.
 
-use std::{
-    io,
-    pin::Pin,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    task::{Context, Poll},
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
 };
 
 use axum::{
     RequestExt,
     body::{Body, to_bytes},
     extract::{RawPathParams, Request, State},
-    http::{HeaderValue, StatusCode, Uri, header::CONTENT_TYPE, request::Parts},
+    http::{HeaderValue, StatusCode, header::CONTENT_TYPE, request::Parts},
     middleware::Next,
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
-use futures::{TryFutureExt, future::BoxFuture};
+use futures::TryFutureExt;
 use homestate_consensus::Leader;
 use homestate_core::{
     HouseholdId, Principal, limits::MAX_MESSAGE_BYTES, membership::directory::get_directory_id, request,
 };
-use homestate_net::Connector;
-use hyper::rt::{Read, ReadBufCursor, Write};
-use hyper_util::{
-    client::legacy::{
-        Client,
-        connect::{Connected, Connection},
-    },
-    rt::{TokioExecutor, TokioIo, TokioTimer},
-};
 
 use super::{
-    Arrival, CONNECT_TIMEOUT, LeaderSearch, Preamble,
+    Arrival, CONNECT_TIMEOUT, HttpForwarder, LeaderSearch,
     archive_wait::{ARCHIVE_HEADER, is_confirmation, wait_at_leader},
     body::ForwardedBody,
-    connect_to_node,
-    port_probe::PortProbes,
     repair_wait::{REPAIRED_HEADER, replace_damage_error},
     wait_for_leader_change,
 };
 use crate::{
-    Node, NodeError, NodeId, NodeResult, authentication::check_repeated_response, connection::Stream, http::FromNode,
+    Node, NodeError, NodeId, NodeResult, authentication::check_repeated_response, http::FromNode,
     service_api::LargeAction,
 };
 
 /// Served only to other nodes. The body is a [`Submission`] in `postcard`.
 pub(crate) const SUBMIT_PATH: &str = "/internal/submit";
-const MAX_IDLE_CONNECTIONS_PER_NODE: usize = 256;
 
 type Submission = (HouseholdId, Principal, request::Request);
-
-/// A pool of HTTP connections to other nodes.
-pub(crate) struct HttpForwarder {
-    client: Client<NodeConnector, Body>,
-    pub(super) port_probes: PortProbes,
-}
-
-impl HttpForwarder {
-    pub fn new(connector: Connector) -> Self {
-        let mut builder = Client::builder(TokioExecutor::new());
-        builder.pool_timer(TokioTimer::new()).pool_max_idle_per_host(MAX_IDLE_CONNECTIONS_PER_NODE);
-        Self { client: builder.build(NodeConnector(connector)), port_probes: PortProbes::default() }
-    }
-}
 
 /// Middleware for routes with a `{household}` or `{shard}` parameter: the handler runs only at the leader.
 /// An idempotent request that a leader change interrupts runs again at the next leader, as does one that meets damage
@@ -238,9 +207,8 @@ fn address_request(node: &Node, target: NodeId, parts: &Parts, body: Body) -> No
 pub(crate) async fn forward_to_node(node: &Node, target: NodeId, request: Request) -> NodeResult<Option<Response>> {
     let (parts, body) = request.into_parts();
     let Some(request) = address_request(node, target, &parts, body)? else { return Ok(None) };
-    match node.http_forwarder.client.request(request).await {
-        Ok(response) => Ok(Some(response.map(Body::new))),
-        Err(error) if error.is_connect() => Ok(None),
+    match node.http_forwarder.send_request(request).await {
+        Ok(response) => Ok(response.map(|response| response.map(Body::new))),
         Err(error) => Err(NodeError::Unavailable(format!("the connection to node {target} failed: {error}"))),
     }
 }
@@ -254,8 +222,8 @@ pub(super) async fn send_request(
     body: Bytes,
 ) -> NodeResult<Option<Response>> {
     let Some(request) = address_request(node, leader.node, parts, body.into())? else { return Ok(None) };
-    let HttpForwarder { client, port_probes } = &node.http_forwarder;
-    // A pooled connection to a port that drops packets fails only after a minute.
+    let forwarder @ HttpForwarder { port_probes, .. } = &node.http_forwarder;
+    // An open connection to a port that drops packets fails only after some seconds.
     let probe_late = async {
         tokio::time::sleep(CONNECT_TIMEOUT).await;
         port_probes.start_probe(node, leader.node);
@@ -263,77 +231,24 @@ pub(super) async fn send_request(
     };
     let result = tokio::select! {
         biased;
-        result = client.request(request) => result,
+        result = forwarder.send_request(request) => result,
         result = probe_late => result,
         () = wait_for_leader_change(node, household.shard, leader) => {
             return Err(NodeError::from_unavailable("the household's leader has changed"));
         }
     };
     match result {
-        Ok(response) if response.status() == StatusCode::MISDIRECTED_REQUEST => Ok(None),
-        Ok(response) => {
+        Ok(Some(response)) if response.status() == StatusCode::MISDIRECTED_REQUEST => Ok(None),
+        Ok(Some(response)) => {
             let leaders = node.consensus.watch_leader(household.shard);
             let is_event_stream =
                 response.headers().get(CONTENT_TYPE).is_some_and(|value| value == "text/event-stream");
             Ok(Some(response.map(|body| Body::new(ForwardedBody::new(body, is_event_stream, leaders, leader)))))
         }
-        Err(error) if error.is_connect() => {
+        Ok(None) => {
             port_probes.start_probe(node, leader.node);
             Ok(None)
         }
         Err(error) => Err(NodeError::Unavailable(format!("the connection to node {} failed: {error}", leader.node))),
-    }
-}
-
-#[derive(Clone)]
-struct NodeConnector(Connector);
-
-impl tower_service::Service<Uri> for NodeConnector {
-    type Response = NodeStream;
-    type Error = io::Error;
-    type Future = BoxFuture<'static, io::Result<NodeStream>>;
-
-    fn poll_ready(&mut self, _: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Poll::Ready(Ok(()))
-    }
-
-    fn call(&mut self, uri: Uri) -> Self::Future {
-        let connector = self.0.clone();
-        Box::pin(async move {
-            let address = uri.authority().ok_or(io::ErrorKind::InvalidInput)?.as_str();
-            Ok(NodeStream(TokioIo::new(connect_to_node(&connector, address, Preamble::Http).await?)))
-        })
-    }
-}
-
-struct NodeStream(TokioIo<Stream>);
-
-impl Connection for NodeStream {
-    fn connected(&self) -> Connected {
-        Connected::new()
-    }
-}
-
-impl Read for NodeStream {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        buffer: ReadBufCursor<'_>,
-    ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_read(context, buffer)
-    }
-}
-
-impl Write for NodeStream {
-    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.0).poll_write(context, bytes)
-    }
-
-    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_flush(context)
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_shutdown(context)
     }
 }

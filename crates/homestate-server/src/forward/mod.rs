@@ -1,7 +1,7 @@
 //! Forwarding to a shard's leader, over mutual TLS between nodes.
 //!
 //! A forwarded connection starts with a [`Preamble`]. It then carries either the sessions of many
-//! devices, or pooled HTTP requests.
+//! devices, or many HTTP requests.
 
 mod archive_wait;
 mod arrival;
@@ -11,6 +11,7 @@ mod map_version;
 mod multiplex;
 mod port_probe;
 mod repair_wait;
+mod requests;
 mod session;
 
 use std::{sync::Arc, time::Duration};
@@ -25,11 +26,10 @@ use tokio::{
 pub(crate) use self::{
     archive_wait::{ARCHIVE_WAIT_PATH, handle_archive_wait, wait_for_archive},
     arrival::{ARRIVAL, Arrival},
-    http::{
-        HttpForwarder, SUBMIT_PATH, forward_to_leader, forward_to_node, handle_submit, post_to_leader, submit_request,
-    },
+    http::{SUBMIT_PATH, forward_to_leader, forward_to_node, handle_submit, post_to_leader, submit_request},
     map_version::{MAP_VERSION_PATH, confirm_map, handle_map_version},
     multiplex::{RelayStream, SessionForwarder},
+    requests::{HttpForwarder, serve_requests},
     session::{restart_session, route_session},
 };
 use crate::{

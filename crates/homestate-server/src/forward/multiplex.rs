@@ -35,10 +35,10 @@ const IDENTITY_HEADER: &str = "homestate-device";
 /// Holds the fingerprint of the issuer that authenticated the device.
 const ISSUER_HEADER: &str = "homestate-issuer";
 /// Bounds the unread input of one session, as a socket buffer would.
-const STREAM_WINDOW_BYTES: u32 = 256 << 10;
+pub(super) const STREAM_WINDOW_BYTES: u32 = 256 << 10;
 /// The protocol's maximum, so that stalled sessions do not block the others.
-const CONNECTION_WINDOW_BYTES: u32 = i32::MAX as u32;
-const MAX_FRAME_BYTES: u32 = 64 << 10;
+pub(super) const CONNECTION_WINDOW_BYTES: u32 = i32::MAX as u32;
+pub(super) const MAX_FRAME_BYTES: u32 = 64 << 10;
 
 /// Applies the settings that the client and server builders share. The peer is an authenticated
 /// node, and it resets every stream of a shard at once, so the limits on resets are lifted.

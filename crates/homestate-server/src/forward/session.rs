@@ -19,7 +19,8 @@ use tokio::time::timeout;
 use super::{LeaderSearch, RelayStream, wait_for_leader_change};
 use crate::{
     Node,
-    connection::{Connection, GaugeGuard, count_bulk_bytes},
+    budgeted_frames::Frame,
+    connection::{Connection, GaugeGuard},
     household::{Command, SendError},
 };
 
@@ -123,20 +124,17 @@ async fn relay_session(
 ) {
     node.metrics.proxied_sessions.inc();
     let _count = GaugeGuard::new(&node.metrics.proxied_connections);
-    let mut upload_charge = node.admission.charge_bytes(0);
     let relay = poll_fn(|context| {
         if device.poll_eviction(context).is_ready() {
             return Poll::Ready(RelayEnd::Evicted);
         }
-        let end = match poll_relay(context, &mut upstream, &mut device) {
+        match poll_relay(context, &mut upstream, &mut device) {
             Poll::Ready(CopyEnd::SourceAborted) => Poll::Ready(RelayEnd::Aborted),
             Poll::Ready(CopyEnd::SourceFailed) => Poll::Ready(RelayEnd::LeaderLost),
             Poll::Ready(CopyEnd::SourceClosed | CopyEnd::TargetFailed) => Poll::Ready(RelayEnd::Closed),
             Poll::Pending => poll_relay(context, &mut device, &mut upstream)
                 .map(|end| if end == CopyEnd::TargetFailed { RelayEnd::LeaderLost } else { RelayEnd::Closed }),
-        };
-        upload_charge.resize(count_bulk_bytes(upstream.framed.queued_bytes()));
-        end
+        }
     });
     let end = tokio::select! {
         biased;
@@ -173,11 +171,15 @@ enum CopyEnd {
 fn poll_relay(context: &mut Context<'_>, source: &mut Connection, target: &mut Connection) -> Poll<CopyEnd> {
     loop {
         let mut is_drained = false;
-        while !is_drained && target.framed.queued_bytes() < MAX_RELAY_BATCH_BYTES {
+        while !is_drained && target.framed.get_queued_bytes() < MAX_RELAY_BATCH_BYTES {
             match source.poll_receive_frame(context) {
-                Poll::Ready(Ok(frame)) if target.framed.queue_frame(&frame).is_ok() => {
+                Poll::Ready(Ok(frame)) => {
                     // A heartbeat is only its variant's index.
-                    if frame.len() > 1 || !matches!(decode_frame(&frame), Ok(Message::Heartbeat)) {
+                    let is_heartbeat = matches!(&frame, Frame::Resident(body) if body.len() == 1 && matches!(decode_frame(body), Ok(Message::Heartbeat)));
+                    if target.framed.queue_frame(frame).is_err() {
+                        return Poll::Ready(CopyEnd::SourceFailed);
+                    }
+                    if !is_heartbeat {
                         target.record_activity();
                     }
                 }

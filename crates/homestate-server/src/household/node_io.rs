@@ -17,7 +17,7 @@ use homestate_core::{
 use tokio::sync::oneshot;
 
 use super::host::{Ending, HostIo, Limits, OutputBuffer};
-use crate::{Node, NodeResult, admission::Charge, connection::Connection};
+use crate::{Node, NodeResult, admission::Charge, budgeted_frames::is_overload_error, connection::Connection};
 
 pub(super) type Caller = oneshot::Sender<NodeResult<Response>>;
 
@@ -30,7 +30,15 @@ pub(super) struct NodeIo<'a> {
 
 impl OutputBuffer for Box<Connection> {
     fn get_queued_bytes(&self) -> usize {
-        self.framed.queued_bytes()
+        self.framed.get_queued_bytes()
+    }
+
+    fn get_resident_bytes(&self) -> usize {
+        self.framed.get_resident_output_bytes()
+    }
+
+    fn spool_output(&mut self) {
+        self.framed.spool_output();
     }
 
     fn is_flushed(&self) -> bool {
@@ -120,7 +128,10 @@ impl HostIo for NodeIo<'_> {
         let Poll::Ready(frame) = connection.poll_receive_frame(&mut Context::from_waker(self.waker)) else {
             return Ok(None);
         };
-        let frame = frame.map_err(convert_error)?;
+        let frame = frame.and_then(|frame| connection.framed.load_frame(frame)).map_err(|error| match error {
+            error if is_overload_error(&error) => Ending::Close(self.node.refuse_for_overload()),
+            error => convert_error(error),
+        })?;
         self.node.metrics.received_bytes.inc_by(frame.len() as u64);
         let message = homestate_net::decode_frame(&frame).map_err(convert_error)?;
         if matches!(message, Message::Hello { .. } | Message::Request { .. })
@@ -144,9 +155,9 @@ impl HostIo for NodeIo<'_> {
         if !matches!(message, Message::Heartbeat) {
             connection.record_activity();
         }
-        let previous_bytes = connection.framed.queued_bytes();
+        let previous_bytes = connection.get_resident_bytes();
         connection.framed.queue(&message).map_err(convert_error)?;
-        self.node.metrics.sent_bytes.inc_by((connection.framed.queued_bytes() - previous_bytes) as u64);
+        self.node.metrics.sent_bytes.inc_by((connection.get_resident_bytes() - previous_bytes) as u64);
         Ok(())
     }
 
@@ -178,21 +189,23 @@ impl HostIo for NodeIo<'_> {
         let _ = caller.send(result);
     }
 
-    fn charge_bytes(&self, byte_count: usize) -> Charge {
-        self.node.admission.charge_bytes(byte_count)
-    }
-
     fn charge_upload(&self, byte_count: usize) -> Charge {
         self.node.admission.charge_upload(byte_count)
     }
 
     fn is_upload_blocked(&self, connection: &mut Box<Connection>) -> bool {
-        // After an error, `receive_message` fails too.
         !self.node.admission.has_upload_room()
-            && matches!(
-                connection.framed.poll_frame_length(&mut Context::from_waker(self.waker)),
-                Poll::Ready(Ok(byte_count)) if byte_count > self.get_limits().max_live_bytes
-            )
+            && self.exceeds_frame_length(connection, self.get_limits().max_live_bytes)
+    }
+
+    fn is_memory_scarce(&self) -> bool {
+        self.node.admission.is_memory_scarce()
+    }
+
+    fn exceeds_frame_length(&self, connection: &mut Box<Connection>, max_bytes: usize) -> bool {
+        let length = connection.framed.poll_frame_length(&mut Context::from_waker(self.waker));
+        matches!(length, Poll::Ready(Ok(byte_count)) if byte_count > max_bytes)
+            && self.check_eviction(connection).is_ok()
     }
 
     fn check_overload(&self) -> Option<CloseReason> {

@@ -163,7 +163,7 @@ impl HostIo for SimulatedIo<'_> {
         assert!(caller.replace(Some(result)).is_none(), "a call was answered twice");
     }
 
-    fn charge_bytes(&self, byte_count: usize) -> Charge {
+    fn charge_upload(&self, byte_count: usize) -> Charge {
         let total_bytes = self.settings.charged_bytes.clone();
         total_bytes.set(total_bytes.get() + byte_count);
         Charge { total_bytes, byte_count }

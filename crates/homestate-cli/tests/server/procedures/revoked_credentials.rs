@@ -43,12 +43,17 @@ async fn leader_refuses_a_revoked_token_that_another_node_has_accepted() {
     let connect =
         async || connect_as_node(&cluster, cluster.inspect_household(household).await.leader, HTTP_PREAMBLE).await;
     for (token, expected) in [(old_token, 401), (read_token(cluster.get_path(), "service"), 200)] {
-        let request =
-            format_request(&format!("POST /v1/households/{household}/put"), &token, r#"{"key":"a","value":"1"}"#);
         let mut status = 0;
         wait_until("the leader answers", async || {
-            status = send_until_available(&connect, &request).await.0;
-            status != 421
+            let (sender, connection) = h2::client::handshake(connect().await).await.unwrap();
+            tokio::spawn(connection);
+            let request = axum::http::Request::post(format!("http://node/v1/households/{household}/put"));
+            let request = request.header("authorization", format!("Bearer {token}")).body(()).unwrap();
+            let (response, mut body) = sender.ready().await.unwrap().send_request(request, false).unwrap();
+            // A refusal may have ended the stream.
+            let _ = body.send_data(r#"{"key":"a","value":"1"}"#.into(), true);
+            status = response.await.unwrap().status().as_u16();
+            status != 421 && status != 503
         })
         .await;
         assert_eq!(status, expected);

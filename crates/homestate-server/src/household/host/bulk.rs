@@ -24,21 +24,34 @@ impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> 
             self.sessions[index].flush_output(io);
         }
         for index in 0..self.sessions.len() {
-            if self.sessions[index].has_live_push(limits, &self.authority, self.head) && self.has_output_room(limits) {
+            if self.sessions[index].has_live_push(limits, &self.authority, self.head) && self.make_output_room(limits) {
                 let session = &mut self.sessions[index];
                 io.with_log(|log| session.queue_log(io, &mut self.authority, log))?;
                 has_more |= session.flush_output(io) && session.is_log_pending;
             }
         }
+        self.make_output_room(limits);
         Ok(has_more)
     }
 
     pub(super) fn count_output_bytes(&self) -> usize {
-        self.sessions.iter().map(|session| session.connection.get_queued_bytes()).sum()
+        self.sessions.iter().map(|session| session.connection.get_resident_bytes()).sum()
     }
 
     fn has_output_room(&self, limits: &Limits) -> bool {
         self.count_output_bytes() < limits.max_household_output_bytes
+    }
+
+    /// Spools the output that slow devices have not taken, if it fills the household's limit. Returns whether there is room.
+    fn make_output_room(&mut self, limits: &Limits) -> bool {
+        if self.has_output_room(limits) {
+            return true;
+        }
+        let connections = self.sessions.iter_mut().map(|session| &mut session.connection);
+        connections
+            .filter(|output| output.get_resident_bytes() > limits.max_live_bytes)
+            .for_each(OutputBuffer::spool_output);
+        self.has_output_room(limits)
     }
 
     fn get_bulk_class(&self, limits: &Limits, session: &Session<Connection, Charge>) -> Option<Class> {

@@ -30,6 +30,14 @@ pub trait OutputBuffer {
     /// Returns the bytes that are queued and that the socket has not accepted.
     fn get_queued_bytes(&self) -> usize;
 
+    /// Returns those of them that are in memory.
+    fn get_resident_bytes(&self) -> usize {
+        self.get_queued_bytes()
+    }
+
+    /// Moves the queued bytes out of memory, if the driver has room for them elsewhere.
+    fn spool_output(&mut self) {}
+
     fn is_flushed(&self) -> bool;
 }
 
@@ -90,15 +98,21 @@ pub trait HostIo {
 
     fn answer_call(&self, caller: Self::Caller, result: NodeResult<Response>);
 
-    fn charge_bytes(&self, byte_count: usize) -> Self::Charge;
-
-    /// As [`Self::charge_bytes`], for an upload that is complete and not yet committed.
-    fn charge_upload(&self, byte_count: usize) -> Self::Charge {
-        self.charge_bytes(byte_count)
-    }
+    /// Counts an upload that is complete and not yet committed. A connection counts its own buffers.
+    fn charge_upload(&self, byte_count: usize) -> Self::Charge;
 
     /// Reports whether the next frame is large, and uploads have filled the node's limit. Room causes no step.
     fn is_upload_blocked(&self, _connection: &mut Self::Connection) -> bool {
+        false
+    }
+
+    /// Reports whether the node keeps its remaining memory for the sessions whose input a round can take.
+    fn is_memory_scarce(&self) -> bool {
+        false
+    }
+
+    /// Reports whether the next frame is known to exceed `max_bytes`. It is false if [`Self::receive_message`] would fail.
+    fn exceeds_frame_length(&self, _connection: &mut Self::Connection, _max_bytes: usize) -> bool {
         false
     }
 

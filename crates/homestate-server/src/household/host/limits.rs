@@ -20,8 +20,7 @@ pub struct Limits {
     /// How often a session checks whether the node has room for its upload.
     pub upload_retry_interval_ms: u64,
     pub max_pending_call_count: usize,
-    /// Above this much unsent output, the household's downloads wait. It holds several of the largest
-    /// transactions, so one slow device delays no other, and it is a small part of the node's limit.
+    /// Above this much unsent output in memory, the household's output is spooled. If that fails, its downloads wait.
     pub max_household_output_bytes: usize,
     /// A device that does not read its replies is not read either.
     pub max_session_output_bytes: usize,

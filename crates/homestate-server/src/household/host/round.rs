@@ -119,7 +119,7 @@ impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> 
                 }
                 if has_live_push && output_bytes < limits.max_household_output_bytes {
                     session.queue_log(io, &mut self.authority, log)?;
-                    output_bytes += session.connection.get_queued_bytes();
+                    output_bytes += session.connection.get_resident_bytes();
                 }
             }
             Ok(())

@@ -35,12 +35,13 @@ pub(super) struct Session<Connection, Charge> {
     backlog_bytes: Option<usize>,
     /// The last read stopped at a large frame for which the node has no room.
     pub is_upload_blocked: bool,
+    /// The last read stopped because the session waits for the archive. Its activation causes a step.
+    is_waiting_input_blocked: bool,
     /// A large frame that waits for a permit. Nothing further is read meanwhile.
     held_upload: Option<Box<(Message, Charge)>>,
     /// The large frame in the authority's inbox.
     queued_upload: Option<Charge>,
     inbox_bytes: usize,
-    output_charge: Option<Charge>,
 }
 
 impl<Connection: OutputBuffer, Charge> Session<Connection, Charge> {
@@ -60,10 +61,10 @@ impl<Connection: OutputBuffer, Charge> Session<Connection, Charge> {
             reply_count: 0,
             backlog_bytes: Some(0),
             is_upload_blocked: false,
+            is_waiting_input_blocked: false,
             held_upload: None,
             queued_upload: None,
             inbox_bytes: 0,
-            output_charge: None,
         }
     }
 
@@ -75,11 +76,21 @@ impl<Connection: OutputBuffer, Charge> Session<Connection, Charge> {
         has_permit: bool,
     ) {
         let limits = io.get_limits();
-        self.is_upload_blocked = false;
+        (self.is_upload_blocked, self.is_waiting_input_blocked) = (false, false);
         while self.ending.is_none()
             && !self.is_input_paused(limits)
             && self.connection.get_queued_bytes() < limits.max_session_output_bytes
         {
+            if let Some(backlog_bytes) = self.backlog_bytes
+                && io.is_memory_scarce()
+                && authority.is_withheld(self.id, io.get_archive_progress())
+                && io.exceeds_frame_length(
+                    &mut self.connection,
+                    limits.max_live_backlog_bytes.saturating_sub(backlog_bytes),
+                )
+            {
+                return self.is_waiting_input_blocked = true;
+            }
             if io.is_upload_blocked(&mut self.connection) {
                 return self.is_upload_blocked = true;
             }
@@ -110,7 +121,10 @@ impl<Connection: OutputBuffer, Charge> Session<Connection, Charge> {
 
     /// Reports whether the input is not read until the node has processed what it has.
     pub fn is_input_paused(&self, limits: &Limits) -> bool {
-        self.is_upload_blocked || self.held_upload.is_some() || self.inbox_bytes >= limits.max_inbox_bytes
+        self.is_upload_blocked
+            || self.is_waiting_input_blocked
+            || self.held_upload.is_some()
+            || self.inbox_bytes >= limits.max_inbox_bytes
     }
 
     pub fn may_wait_for_permit(&self) -> bool {
@@ -212,14 +226,7 @@ impl<Connection: OutputBuffer, Charge> Session<Connection, Charge> {
         if self.connection.is_flushed() || self.ending.is_some() || !self.has_reply {
             return false;
         }
-        // Taken first, because the TLS layer buffers what the socket does not accept.
-        let byte_count = self.connection.get_queued_bytes();
         self.ending = io.flush_output(&mut self.connection).err();
-        if self.connection.is_flushed() {
-            self.output_charge = None;
-        } else if self.output_charge.is_none() && byte_count > io.get_limits().max_live_bytes {
-            self.output_charge = Some(io.charge_bytes(byte_count));
-        }
         self.connection.is_flushed()
     }
 }

@@ -112,7 +112,7 @@ impl HostIo for TestIo {
         result.unwrap();
     }
 
-    fn charge_bytes(&self, _: usize) {}
+    fn charge_upload(&self, _: usize) {}
 
     fn check_overload(&self) -> Option<CloseReason> {
         None

@@ -202,7 +202,7 @@ impl Node {
         writer.changed_households.clear();
         for ((number, shard), update) in shards.iter().zip(&updates) {
             if !update.households.is_empty() || !update.removed_households.is_empty() || is_whole {
-                shard.stored_bytes.store(shard.state.lock().count_stored_bytes(), Ordering::Relaxed);
+                shard.measure_households();
             }
             let previous_index = shard.durable_index.swap(update.applied_index, Ordering::Release);
             assert!(

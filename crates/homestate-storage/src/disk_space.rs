@@ -60,8 +60,9 @@ impl Storage {
             let state = shard.state.lock();
             let unwritten_count =
                 state.households.len().min(state.changed_households.len() + state.retained_households.len());
-            committed_count +=
-                INDEX_INODE_COUNT * state.households.len() as u64 + INITIAL_INODE_COUNT * unwritten_count as u64;
+            // A deleted household still counts as indexed until the checkpoint that frees its inodes.
+            let unindexed_count = (state.households.len() as u64).saturating_sub(shard.indexed_count.load(Relaxed));
+            committed_count += INDEX_INODE_COUNT * unindexed_count + INITIAL_INODE_COUNT * unwritten_count as u64;
         }
         Ok(self.node.read_inode_counts()?.map(|inodes| FreeInodes {
             uncommitted_count: inodes.free_count.saturating_sub(committed_count),

@@ -81,6 +81,8 @@ pub(crate) struct Shard {
     pub durable_index: AtomicU64,
     /// The size of the households' files at the last checkpoint.
     pub stored_bytes: AtomicU64,
+    /// The households that had an index then.
+    pub indexed_count: AtomicU64,
 }
 
 #[derive(Default)]
@@ -101,6 +103,20 @@ pub(crate) struct ShardState {
     pub is_outbox_index_changed: bool,
     /// While the shard has an archive, it includes every household whose head is above its archived position.
     pub unarchived_candidates: BTreeSet<HouseholdId>,
+}
+
+impl Shard {
+    /// Sets `stored_bytes` and `indexed_count`.
+    pub fn measure_households(&self) {
+        let (mut stored_bytes, mut indexed_count) = (0, 0);
+        for household in self.state.lock().households.values() {
+            let written = &household.state.lock().written;
+            stored_bytes += written.get_stored_bytes();
+            indexed_count += u64::from(written.manifest.is_some_and(|manifest| manifest.length > 0));
+        }
+        self.stored_bytes.store(stored_bytes, Ordering::Relaxed);
+        self.indexed_count.store(indexed_count, Ordering::Relaxed);
+    }
 }
 
 impl ShardState {
@@ -142,8 +158,9 @@ impl Shard {
             unarchived_candidates,
             ..ShardState::default()
         };
-        let stored_bytes = state.count_stored_bytes().into();
-        Arc::new(Self { state: Mutex::new(state), durable_index: durable_index.into(), stored_bytes })
+        let shard = Self { state: Mutex::new(state), durable_index: durable_index.into(), ..Self::default() };
+        shard.measure_households();
+        Arc::new(shard)
     }
 }
 

@@ -411,3 +411,20 @@ fn first_index_and_snapshot_leave_the_last_inodes() {
     assert!(count_free_inodes() < 100);
     replica.storage.import_shard(SHARD).write_chunk(0, &stream).unwrap();
 }
+
+#[test]
+fn inodes_are_committed_to_an_index_only_until_it_exists() {
+    let replica = Replica::create(64);
+    replica.create_other_household();
+    replica.storage.checkpoint().unwrap();
+    replica.disk.set_free_inode_count(1_000);
+    let count_committed_inodes = || {
+        let inodes = replica.storage.read_free_inodes().unwrap().unwrap();
+        inodes.free_count - inodes.uncommitted_count
+    };
+    assert!(count_committed_inodes() >= 3);
+    replica.disk.set_time(replica.disk.get_time() + 7 * DAY);
+    replica.storage.run_maintenance().unwrap();
+    replica.storage.checkpoint().unwrap();
+    assert_eq!(count_committed_inodes(), 0);
+}

@@ -167,6 +167,16 @@ impl QuotaEnforcer {
         Ok(self.find_shortage(overlay, round_bytes, added_bytes, limit)?.is_none())
     }
 
+    /// Fails if the disks have no room for another household.
+    pub fn check_creation(&self) -> Result<()> {
+        match self.disk_allowance_bytes {
+            Some(..=SYSTEM_ALLOWANCE_BYTES) => {
+                Err(Error::QuotaExceeded(format!("{DISK_CAUSE} or inodes, so the household was not created")))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Fails unless the writes of a request, which follow `position`, meet `restriction`.
     pub fn check_request(
         &mut self,
@@ -179,14 +189,7 @@ impl QuotaEnforcer {
             _ if overlay.get_head_position() == position => return Ok(()),
             Restriction::Puts(limit) => limit,
             Restriction::NewAction => Limit::SavedPut,
-            Restriction::NewHousehold => match self.disk_allowance_bytes {
-                Some(..=SYSTEM_ALLOWANCE_BYTES) => {
-                    return Err(Error::QuotaExceeded(format!(
-                        "{DISK_CAUSE} or inodes, so the household was not created"
-                    )));
-                }
-                _ => return Ok(()),
-            },
+            Restriction::NewHousehold => return self.check_creation(),
         };
         let round_bytes = overlay.count_raw_bytes();
         if self.find_shortage(overlay, round_bytes, round_bytes, put_limit)?.is_none() {

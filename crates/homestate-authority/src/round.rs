@@ -278,6 +278,9 @@ impl<'a> Evaluator<'a> {
                     membership::Request::CreateHousehold { .. } => Restriction::NewHousehold,
                     _ => Restriction::None,
                 };
+                if request == membership::Request::CheckCreation {
+                    self.quota_enforcer.check_creation()?;
+                }
                 let enrolled_device = match request {
                     membership::Request::Enroll { device, .. } => Some(device),
                     _ => None,

@@ -91,6 +91,7 @@ pub fn handle_request(context: &mut Context<'_>, request: Request) -> Result<Res
         Request::ReleaseExternalId { external_id, household } => {
             directory::release_external_id(context.transaction, &external_id, household).map(|()| Response::Done)
         }
+        Request::CheckCreation => Ok(Response::Done),
         Request::CheckRenewal { device } => {
             require_household(context)?;
             match get_device(context.transaction, device)? {

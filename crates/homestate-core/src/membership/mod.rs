@@ -47,6 +47,8 @@ pub enum Request {
     ListExternalIds { after_id: Option<String> },
     /// Operator only. As `CreateInvite`, unless the household has another invite, or has ever had a member.
     CreateFirstInvite { secret_hash: Digest, member: String, role: Role, lifetime_ms: i64 },
+    /// Operator only. Changes nothing, and fails if `CreateHousehold` would be refused for lack of disk space.
+    CheckCreation,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

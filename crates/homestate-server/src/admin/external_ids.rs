@@ -60,6 +60,14 @@ impl Node {
         })
     }
 
+    /// Reports whether any of a majority of the directories has a household for `external_id`.
+    pub(super) async fn has_reservation(self: &Arc<Self>, external_id: &str) -> NodeResult<bool> {
+        let directories = self.list_directories(external_id);
+        let find = Request::FindExternalId { external_id: external_id.to_owned() };
+        let replies = self.submit_to_directories(&directories, directories.len() / 2 + 1, find).await?;
+        Ok(find_most_frequent(&replies).is_some() || self.has_unreplicated_external_ids())
+    }
+
     /// Call it only after `household` was deleted. A directory that misses the release is outvoted.
     pub(super) async fn release_external_id(
         self: &Arc<Self>,

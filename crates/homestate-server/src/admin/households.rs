@@ -8,7 +8,7 @@ use axum::{
     http::{HeaderMap, Uri},
 };
 use homestate_core::{
-    DeviceId, HouseholdId, Principal, Role,
+    DeviceId, Error, HouseholdId, Principal, Role,
     contract::{self, Policy},
     escrow::{self, BudgetDefinition, Period, PeriodLength},
     item::Item,
@@ -17,7 +17,6 @@ use homestate_core::{
     restore,
 };
 use homestate_net::{Invite, InviteSecret};
-use rand::seq::IndexedRandom;
 use tokio::time::timeout;
 
 use super::types::*;
@@ -38,7 +37,13 @@ pub async fn create_household(
     State(node): State<Arc<Node>>,
     JsonBody(body): JsonBody<CreateHousehold>,
 ) -> NodeResult<Json<HouseholdCreated>> {
-    let household = draw_household_id(&node, body.placement.as_deref()).await?;
+    let (household, refusal) = draw_household_id(&node, body.placement.as_deref()).await?;
+    // A reservation would bind the id to a full shard. One that exists is that of a retry.
+    if let Some((refusal, external_id)) = refusal.zip(body.external_id.as_ref())
+        && !node.has_reservation(external_id).await?
+    {
+        return Err(refusal);
+    }
     let (external_id, created) = (body.external_id.clone(), submit_creation(&node, household, body).await?);
     tokio::try_join!(
         crate::forward::wait_for_archive(&node, created.household),
@@ -63,30 +68,41 @@ pub async fn create_household_with_id(
 
 pub async fn choose_household_id(State(node): State<Arc<Node>>, uri: Uri) -> NodeResult<Json<HouseholdCreated>> {
     let Query(ChooseHouseholdId { placement }) = Query::try_from_uri(&uri).map_err(NodeError::from_invalid_input)?;
-    Ok(Json(HouseholdCreated { household: draw_household_id(&node, placement.as_deref()).await? }))
+    Ok(Json(HouseholdCreated { household: draw_household_id(&node, placement.as_deref()).await?.0 }))
 }
 
-/// Draws shards until one answers a request. A known leader is not enough: it may be dead, or restoring its shard. If
-/// none answers in time, the creation waits for the last one.
-async fn draw_household_id(node: &Arc<Node>, placement: Option<&str>) -> NodeResult<HouseholdId> {
+/// Draws shards until one answers that it has room. A known leader is not enough: it may be dead, or restoring its
+/// shard. If none answers in time, the creation waits for the last one. If all are full, the result
+/// has a shard's refusal too.
+async fn draw_household_id(node: &Arc<Node>, placement: Option<&str>) -> NodeResult<(HouseholdId, Option<NodeError>)> {
     let mut map = node.consensus.get_cluster_map();
     if map.get_placements().count_shards(placement, map.shard_count) == 0 {
         map = node.settings.read_cluster_map().await?;
     }
-    let shards = map.get_placements().list_shards(placement, map.shard_count);
+    let mut shards = map.get_placements().list_shards(placement, map.shard_count);
+    if shards.is_empty() {
+        let name = placement.unwrap_or_default();
+        let cause = format!("there is no placement {name:?}; `cluster add-shards` creates one");
+        return Err(NodeError::from_invalid_input(cause));
+    }
     let (suffix, mut probe_timeout) = (rand::random_range(1..=u64::MAX), FIRST_PROBE_TIMEOUT);
     loop {
-        let &shard = shards.choose(&mut rand::rng()).ok_or_else(|| {
-            let name = placement.unwrap_or_default();
-            NodeError::from_invalid_input(format!("there is no placement {name:?}; `cluster add-shards` creates one"))
-        })?;
-        let household = HouseholdId { shard, suffix };
-        if probe_timeout > MAX_PROBE_TIMEOUT
-            || matches!(timeout(probe_timeout, node.probe_household(household)).await, Ok(Ok(_)))
-        {
-            return Ok(household);
+        let index = rand::random_range(0..shards.len());
+        let household = HouseholdId { shard: shards[index], suffix };
+        if probe_timeout > MAX_PROBE_TIMEOUT {
+            return Ok((household, None));
         }
-        probe_timeout += PROBE_TIMEOUT_INCREMENT;
+        let probe = node.submit_membership_request(household, membership::Request::CheckCreation);
+        match timeout(probe_timeout, probe).await {
+            Ok(Ok(_)) => return Ok((household, None)),
+            Ok(Err(refusal @ NodeError::Core(Error::QuotaExceeded(_)))) => {
+                shards.swap_remove(index);
+                if shards.is_empty() {
+                    return Ok((household, Some(refusal)));
+                }
+            }
+            Ok(Err(_)) | Err(_) => probe_timeout += PROBE_TIMEOUT_INCREMENT,
+        }
     }
 }
 

@@ -170,3 +170,54 @@ async fn creation_whose_household_another_request_creates_and_deletes_is_not_404
     };
     futures::future::join_all([1, 2, 3].repeat(4).into_iter().map(&create_and_delete)).await;
 }
+
+/// Restarts `nodes` with a reserve that exceeds any disk, or with the default one.
+async fn restart_with_shortage(cluster: &mut Cluster, nodes: &[NodeId], is_short: bool) {
+    for &node in nodes {
+        let path = cluster.processes.get_directory().get_config_path(node);
+        let mut config = homestate_server::config::Config::load(&path).unwrap();
+        config.storage.reserve_bytes = is_short.then_some(1 << 60);
+        config.save(&path).unwrap();
+        cluster.processes.kill_node(node).unwrap();
+        cluster.processes.start_node(node).unwrap();
+    }
+    let is_ready = async || {
+        let Ok(status) = cluster.admin.get_cluster_status().await else { return false };
+        status.stalled_shards.is_empty() && status.degraded_shards.is_empty() && status.leaders_settled
+    };
+    wait_until("every shard has its voters", is_ready).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn external_id_is_bound_only_to_a_shard_that_has_room() {
+    let (mut cluster, _) = start_cluster().await;
+    let existing = create_customer(&cluster, "existing").await;
+    let create_household = async |cluster: &Cluster, external_id: &str| {
+        let creation =
+            CreateHousehold { name: "home".into(), external_id: Some(external_id.into()), ..Default::default() };
+        let created = cluster.admin.call::<HouseholdCreated>(Method::POST, "/v1/admin/households", &creation).await;
+        created.map(|created| created.household)
+    };
+    let external_ids: Vec<_> = (0..40).map(|index| format!("customer-{index}")).collect();
+    restart_with_shortage(&mut cluster, &[1, 2, 3, 4, 5, 6], true).await;
+    // A new leader learns of its voters' shortage at its next tick.
+    for shard in 0..SHARD_COUNT {
+        let is_refused = async || {
+            let path = format!("/v1/admin/households/{}", HouseholdId { shard, suffix: rand::random::<u64>() | 1 });
+            let creation = CreateHousehold { name: "home".into(), ..Default::default() };
+            cluster.admin.call::<HouseholdCreated>(Method::PUT, &path, &creation).await.is_err()
+        };
+        wait_until("the shard refuses creations", is_refused).await;
+    }
+    for external_id in &external_ids {
+        let error = create_household(&cluster, external_id).await.unwrap_err();
+        assert!(error.to_string().contains("the household was not created"), "{error}");
+    }
+    assert_eq!(create_household(&cluster, "existing").await.unwrap(), existing);
+
+    // The shards that nodes 1 and 2 share stay full.
+    restart_with_shortage(&mut cluster, &[3, 4, 5, 6], false).await;
+    for external_id in &external_ids {
+        wait_until("a creation", async || create_household(&cluster, external_id).await.is_ok()).await;
+    }
+}

@@ -21,11 +21,13 @@ const LARGE_APPEND_FACTOR: usize = 4;
 /// A follower that has installed a snapshot keeps the log for as long as its lag shrinks within this time.
 const CATCH_UP_TIMEOUT_MS: u64 = 60_000;
 
-/// The log that the recipient of a snapshot needs, which no size limit truncates.
+/// The log that the recipient of a snapshot needs. It may exceed `retained_log_bytes`, up to the snapshot's length.
 #[derive(Clone, Copy)]
 pub(super) struct Retention {
     /// The snapshot includes at least the entries through this index.
     pub index: u64,
+    /// The length of the snapshot, once it is open. A follower that lacks more log than this falls further behind.
+    pub max_bytes: u64,
     /// The fewest entries that the follower has lacked since the installation, and when.
     min_lag: (u64, u64),
 }
@@ -153,7 +155,7 @@ impl Followers {
 
     /// Pauses replication for a snapshot.
     pub fn begin_snapshot(&mut self, raft: &mut RaftGroup, id: ReplicaId, applied_index: u64, now_ms: u64) {
-        let retention = Retention { index: applied_index, min_lag: (u64::MAX, now_ms) };
+        let retention = Retention { index: applied_index, max_bytes: u64::MAX, min_lag: (u64::MAX, now_ms) };
         if let Some((follower, _)) = self.get_follower_mut(raft, id) {
             follower.retention = Some(retention);
             raft.pause_for_snapshot(id);

@@ -234,6 +234,7 @@ impl Node {
         if offset != expected_offset || current.is_none() && !can_start {
             if current.is_none() && !has_slot {
                 self.snapshot_receiver.waiting.insert(shard, (sender, transfer_id));
+                self.context.send(sender, build_reply(SnapshotProgress::Busy));
             }
             return self.context.send(sender, build_reply(SnapshotProgress::Offset(expected_offset)));
         }

@@ -46,14 +46,20 @@ struct Outgoing {
     /// The time from which the chunk at `offset` is due, for the first time or again.
     next_send_ms: u64,
     progress_ms: u64,
-    /// When the recipient last said that it is still storing a chunk.
+    /// When the recipient last said that it is still storing a chunk, or has no slot.
     busy_ms: u64,
     /// The [number](super::transit) of the last chunk that was sent, and when.
     last_chunk: (u64, u64),
 }
 
 impl Outgoing {
-    /// A transfer retains the log and the files that were replaced since its start, whatever their size.
+    /// Whether the recipient would need another snapshot after this one. One of the metadata group has a single chunk.
+    fn has_lost_log(&self, leader: &Replica) -> bool {
+        let truncated_index = leader.raft.get_log().truncated.index;
+        self.header.as_ref().is_some_and(|header| header.map.is_none() && header.position.index < truncated_index)
+    }
+
+    /// A transfer retains the log, and the files that were replaced since its start.
     fn has_expired(&self, context: &Context) -> bool {
         let (now_ms, node) = (context.get_now_ms(), self.recipient.get_node());
         let is_short = context.is_log_oversized || context.disk_allowance_bytes.is_some();
@@ -190,8 +196,20 @@ impl SnapshotSender {
     fn advance_outgoing(&mut self, transfer_id: u64, replicas: &mut Replicas, context: &mut Context) {
         let (now_ms, outgoing) = (context.get_now_ms(), &self.outgoing[&transfer_id]);
         let is_current = |replica: &Replica| is_sending_snapshot(replica, outgoing.recipient, outgoing.term);
-        if outgoing.has_expired(context) || !replicas.get(&outgoing.shard).is_some_and(is_current) {
-            tracing::warn!(shard = outgoing.shard, recipient = outgoing.recipient.get_node(), "abandoning a snapshot");
+        let cause = match replicas.get(&outgoing.shard).filter(|replica| is_current(replica)) {
+            None => Some("the leader or the recipient has changed"),
+            Some(leader) if outgoing.has_lost_log(leader) => {
+                // The next transfer's chunks would only queue behind these.
+                if context.peers.is_in_transit(outgoing.recipient.get_node(), outgoing.last_chunk.0) {
+                    return;
+                }
+                Some("the log grows faster than the transfer proceeds")
+            }
+            Some(_) => outgoing.has_expired(context).then_some("the recipient makes no progress"),
+        };
+        if let Some(cause) = cause {
+            let (shard, recipient) = (outgoing.shard, outgoing.recipient.get_node());
+            tracing::warn!(shard, recipient, cause, "abandoning a snapshot");
             if let Some(replica) = replicas.get_mut(&outgoing.shard).filter(|replica| is_current(replica)) {
                 replica.followers.by_id.entry(outgoing.recipient).and_modify(|follower| follower.retention = None);
             }
@@ -294,6 +312,11 @@ impl SnapshotSender {
         let outgoing = self.outgoing.get_mut(&transfer_id).filter(|_| header.is_some());
         let Some(outgoing) = outgoing else { return self.close_outgoing(transfer_id, replicas, context) };
         (outgoing.header, outgoing.is_task_running) = (header, false);
+        let follower =
+            replicas.get_mut(&outgoing.shard).and_then(|leader| leader.followers.by_id.get_mut(&outgoing.recipient));
+        if let Some(retention) = follower.and_then(|follower| follower.retention.as_mut()) {
+            retention.max_bytes = length;
+        }
         self.advance_outgoing(transfer_id, replicas, context);
     }
 

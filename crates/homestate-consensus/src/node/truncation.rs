@@ -13,10 +13,17 @@ const CATCH_UP_FACTOR: u64 = 4;
 const RETURN_GRACE_MS: u64 = 5_000;
 /// No log is kept for a member that has been silent or full for this long, because its entries hold superseded values.
 const MAX_ABSENCE_MS: u64 = 6 * 3_600_000;
+/// Replaces a higher `retained_log_bytes` while the node is below its disk reserve.
+const MAX_SHORTAGE_RETAINED_BYTES: u64 = 8 << 20;
+
+fn get_retained_bytes(context: &Context) -> u64 {
+    let max_bytes = context.disk_allowance_bytes.map_or(u64::MAX, |_| MAX_SHORTAGE_RETAINED_BYTES);
+    context.options.retained_log_bytes.min(max_bytes)
+}
 
 /// The highest index that no other member needs, given the bytes in all logs of the node.
 fn get_unneeded_index(replica: &Replica, node_log_bytes: u64, context: &Context) -> u64 {
-    let retained_bytes = context.options.retained_log_bytes;
+    let retained_bytes = get_retained_bytes(context);
     let is_gone = |node| {
         context.peers.table.get(&node).is_some_and(|peer| {
             // A full node still takes the entries of the metadata group.
@@ -41,7 +48,11 @@ fn get_unneeded_index(replica: &Replica, node_log_bytes: u64, context: &Context)
         // A transfer ends before its log does.
         let is_hung = context.has_hung_disk(id.get_node()) && progress.state != ReplicationState::Snapshot;
         if let Some(retention) = follower.retention.filter(|_| !context.health.is_disk_full && !is_hung) {
-            return Some(retention.index.max(progress.matched_index));
+            let (index, log) = (retention.index.max(progress.matched_index), replica.raft.get_log());
+            let max_bytes = context.disk_allowance_bytes.map_or(retention.max_bytes, |_| retained_bytes);
+            if !context.is_log_oversized || log.total_bytes <= max_bytes || log.count_bytes_after(index) <= max_bytes {
+                return Some(index);
+            }
         }
         let factor = if context.peers.is_reachable(id.get_node()) { CATCH_UP_FACTOR } else { 1 };
         let is_retained = node_log_bytes <= retained_bytes.saturating_mul(factor) && !is_gone(id.get_node());
@@ -56,7 +67,7 @@ impl Node {
         let context = &mut self.context;
         update_retention(&mut self.replicas, context);
         let node_log_bytes = self.replicas.values().map(|replica| replica.raft.get_log().total_bytes).sum();
-        context.is_log_oversized = node_log_bytes > context.options.retained_log_bytes.saturating_mul(CATCH_UP_FACTOR);
+        context.is_log_oversized = node_log_bytes > get_retained_bytes(context).saturating_mul(CATCH_UP_FACTOR);
         let mut has_volatile_entries = false;
         let damaged_entries = context.log_reader.take_damaged_entries();
         for (&shard, replica) in &mut self.replicas.by_shard {

@@ -135,7 +135,9 @@ pub fn end_faults(world: &mut World) {
         world.machines[&node].disk.file_system.end_faults();
         world.start_node(node);
         world.set_paused(node, false);
-        world.get_machine(node).sync_delay_ms = 0;
+        let machine = world.get_machine(node);
+        (machine.sync_delay_ms, machine.installation_delay_ms) = (0, 0);
+        machine.disk.state_machine.set_capacity(None);
         world.machines[&node].disk.state_machine.set_disk_full(false);
     }
 }

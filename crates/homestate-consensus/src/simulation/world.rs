@@ -80,6 +80,8 @@ pub struct Network {
     pub link_delays_ms: BTreeMap<(NodeId, NodeId), u64>,
     /// The bandwidth of each lane of each link, whose packets then arrive in order.
     pub lane_bytes_per_ms: Option<u64>,
+    /// A node, and the bytes per millisecond that replace `lane_bytes_per_ms` for the packets to it.
+    pub slow_node: Option<(NodeId, u64)>,
     lanes_busy_until_ms: BTreeMap<(NodeId, NodeId, Lane), u64>,
     pub loss_share: f64,
     /// The share of each node's packets that are lost, in addition.
@@ -365,9 +367,10 @@ impl World {
         let link_delay_ms = self.network.link_delays_ms.get(&(from, to)).unwrap_or(&0);
         let delay_ms =
             1 + node_delay_ms + link_delay_ms + self.random.random_range(0..=self.network.max_extra_delay_ms);
+        let slow_link = self.network.slow_node.filter(|(node, _)| *node == to);
+        let bytes_per_ms = slow_link.map(|(_, bytes_per_ms)| bytes_per_ms).or(self.network.lane_bytes_per_ms);
         let busy_until_ms = self.network.lanes_busy_until_ms.entry((from, to, lane)).or_default();
-        *busy_until_ms = self.now_ms.max(*busy_until_ms)
-            + self.network.lane_bytes_per_ms.map_or(0, |bytes_per_ms| length / bytes_per_ms);
+        *busy_until_ms = self.now_ms.max(*busy_until_ms) + bytes_per_ms.map_or(0, |bytes_per_ms| length / bytes_per_ms);
         let transmission_ms = *busy_until_ms - self.now_ms;
         self.schedule(delay_ms + transmission_ms, to, None, Event::Packet(from, packet));
     }

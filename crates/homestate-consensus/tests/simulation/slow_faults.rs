@@ -2,7 +2,7 @@
 
 use homestate_consensus::{
     ClusterChange, NodeState, Options, Priority,
-    node::Request,
+    node::{Message, Request},
     simulation::{Disk, World},
 };
 
@@ -151,4 +151,56 @@ fn only_a_node_that_alone_cannot_reach_the_archive_hands_over_its_shards() {
     };
     let results = [[Some(false), None, None], [Some(false); 3], [Some(false), Some(true), Some(true)], [None; 3]];
     assert_eq!(results.map(&mut count_led_shards), [1, 1, 0, 1]);
+}
+
+#[test]
+fn follower_behind_a_slow_link_retains_no_more_log_than_its_snapshot_has_bytes() {
+    const RETAINED_BYTES: u64 = 50_000;
+    const ENTRY_BYTES: u64 = 10_000;
+    let options = Options { retained_log_bytes: RETAINED_BYTES, checkpoint_bytes: 10_000, ..Options::default() };
+    let mut world = World::start(1, 3, 1, options);
+    let leader = world.get_leader(0).node;
+    world.network.slow_node = Some((leader % 3 + 1, 10));
+    for entry_count in 1..=800 {
+        world.commit_entry(0, ENTRY_BYTES as usize);
+        world.run_for(100);
+        // This state machine keeps every entry, so a snapshot has all the bytes that precede the log.
+        let log_bytes = world.get_replica(leader, 0).unwrap().log_bytes;
+        assert!(log_bytes < entry_count * ENTRY_BYTES * 6 / 10 + 5 * RETAINED_BYTES, "{log_bytes} bytes");
+    }
+    world.network.slow_node = None;
+    world.wait_until_settled();
+    world.check_convergence();
+}
+
+#[test]
+fn nodes_that_are_short_of_disk_space_retain_little_log_for_a_dead_follower() {
+    let mut world = World::start(1, 3, 1, Options::default());
+    world.kill_node(3);
+    (0..20).for_each(|_| _ = world.commit_entry(0, 1 << 20));
+    world.run_for(5_000);
+    let count_log_bytes = |world: &mut World| [1, 2].map(|node| world.get_replica(node, 0).unwrap().log_bytes);
+    assert!(count_log_bytes(&mut world).iter().all(|bytes| *bytes > 20 << 20));
+    (1..=2).for_each(|node| world.machines[&node].disk.state_machine.set_capacity(Some(21 << 20)));
+    world.run_for(1_000);
+    assert_eq!(count_log_bytes(&mut world), [0, 0]);
+    world.start_node(3);
+    world.wait_until_settled();
+    world.check_convergence();
+}
+
+#[test]
+fn snapshot_that_waits_for_a_slot_is_not_abandoned() {
+    let mut world = World::start(1, 3, 3, Options { max_snapshot_count: 1, ..Options::default() });
+    (0..3).for_each(|shard| _ = world.commit_entry(shard, 8));
+    world.get_machine(3).installation_delay_ms = 100_000;
+    world.captured = Some(Vec::new());
+    world.restart_with_disk(3, &Disk::default());
+    world.run_for(300_000);
+    world.wait_until_settled();
+    let transfers = world.captured.iter().flatten().filter_map(|(.., message)| match message {
+        Message::SnapshotChunk { header, .. } if header.map.is_none() => Some(header.transfer_id),
+        _ => None,
+    });
+    assert_eq!(transfers.collect::<std::collections::BTreeSet<_>>().len(), 3);
 }

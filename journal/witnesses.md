@@ -54,7 +54,7 @@ Both came from the model, and both lost a committed entry in a scripted simulati
 | Node 1 is paused for 4 s, node 2 dies, and node 1 resumes | Serves | Stalls until node 2 returns |
 | A rolling restart with `safe-to-stop` | Serves | Serves |
 
-No rule serves in both the first and the third. If nodes 1 and 2 may commit without node 3, then node 2 may have done so and lost it in a rollback, which node 3 cannot tell from the first sequence. The first was chosen because every crash or upgrade during an outage is that case. In the third, node 2 with an empty disk ended the stall in 1.2 s.
+No rule serves in both the first and the third. If nodes 1 and 2 may commit without node 3, then node 2 may have done so and lost it in a rollback, which node 3 cannot tell from the first sequence. The first was chosen because every crash or upgrade during an outage is that case. In the third, node 2 with an empty disk ended the stall in 1.2 s. Since 0.5.0 [`confirm-disk` ends it too](limits/demoted-node-as-second-voter.md).
 
 ## Costs
 

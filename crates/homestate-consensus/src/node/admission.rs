@@ -98,7 +98,7 @@ fn has_quorum_map(leader: &Replica, context: &Context) -> bool {
             && context.peers.get_header(voter.get_node()).map_version <= context.map.version
     };
     leader.shard == METADATA_SHARD
-        || leader.membership.has_quorum(|voter| voter == leader.id || has_no_later_map(voter))
+        || leader.get_counted_membership().has_quorum(|voter| voter == leader.id || has_no_later_map(voter))
 }
 
 impl Replicas {

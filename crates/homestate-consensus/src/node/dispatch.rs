@@ -197,9 +197,12 @@ impl Node {
                 self.context.reply(request_id, Ok(Reply::Done));
             }
             Request::ConfirmDisk => {
-                let intact = self.replicas.values_mut().filter(|replica| !replica.is_damaged);
-                let shards = intact.filter_map(|replica| replica.recovery.confirm_disk().then_some(replica.shard));
-                self.context.reply(request_id, Ok(Reply::Shards(shards.collect())));
+                let mut shards: Vec<_> = self.replicas.by_shard.keys().copied().collect();
+                let confirm = |replica: &mut Replica, context: &mut _| {
+                    !replica.is_damaged && replica.recovery.confirm_disk() | replica.start_takeover(context)
+                };
+                shards.retain(|shard| self.replicas.update(*shard, &mut self.context, confirm) == Some(true));
+                self.context.reply(request_id, Ok(Reply::Shards(shards)));
             }
             Request::ConfirmTime { time_ms } => {
                 self.context.clock.confirm_time(time_ms.min(MAX_TIME_MS), self.context.get_now_ms());

@@ -134,6 +134,7 @@ impl Replica {
         let awaits_link = voters().any(|(id, follower, _)| follower.has_append_in_transit(id, context));
         let awaits_snapshot = voters().any(|(.., progress)| progress.state == ReplicationState::Snapshot);
         let matched_index_sum = voters().map(|(.., progress)| progress.matched_index).sum();
+        let has_quorum = self.get_counted_membership().has_quorum(|voter| context.peers.is_reachable(voter.get_node()));
         let leadership = self.leadership.as_mut().expect("checked by the caller");
         let is_waiting = self.applied_index < last_index || leadership.requests.has_barriers();
         // A leader that is not ready has no requests to fail, and may be sending the snapshot that its quorum needs.
@@ -147,7 +148,7 @@ impl Replica {
         leadership.stall = leadership.stall.filter(|_| is_timed);
         let progress = (self.applied_index, replication_progress);
         let is_stalled = is_timed && measure_stall_ms(&mut leadership.stall, progress, now_ms) > timeout_ms;
-        if is_stalled || !self.membership.has_quorum(|voter| context.peers.is_reachable(voter.get_node())) {
+        if is_stalled || !has_quorum {
             self.step_down(self.get_term(), context);
             return true;
         }

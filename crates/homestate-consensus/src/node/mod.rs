@@ -41,6 +41,7 @@ mod snapshot;
 mod snapshot_sender;
 mod successor;
 mod surplus;
+mod takeover;
 mod task;
 mod transfer;
 mod transit;

@@ -45,6 +45,10 @@ impl Replica {
         if advance_transfer(self, context) || !self.is_witness && !self.may_change_membership() {
             return true;
         }
+        if let Some(change) = self.plan_takeover_promotion() {
+            self.propose_membership(change);
+            return true;
+        }
         let targets = context.get_targets(self.shard);
         let is_map_current = !targets.is_empty() && !context.peers.has_later_map(context.map.version);
         if start_due_transfer(self, &targets, is_map_current, context)
@@ -123,6 +127,8 @@ impl Replica {
     /// could commit it, and the leader's disk would be the only copy among the voters.
     pub fn update_commit_rule(&mut self) {
         let pair = <[ReplicaId; 2]>::try_from(self.get_latest_voters()).ok();
-        self.raft.require_acknowledgements(pair.filter(|_| self.membership.voters.len() > 2));
+        self.raft.require_acknowledgements(
+            pair.filter(|_| self.membership.voters.len() > 2 && !self.counts_latest_learner()),
+        );
     }
 }

@@ -15,6 +15,7 @@ use super::{
     followers::{Followers, LIVE_WINDOW},
     leader::Leadership,
     recovery::Recovery,
+    takeover::Takeover,
 };
 use crate::{CommittedEntry, Error, Leader, METADATA_SHARD, ReplicaId, Result, ShardId};
 
@@ -31,7 +32,7 @@ pub(super) struct Replica {
     /// The replica stores only the log, and applies nothing to the state machine.
     pub is_witness: bool,
     pub raft: RaftGroup,
-    /// The newest applied membership, which `raft` uses.
+    /// The newest applied membership.
     pub membership: Membership,
     pub applied_index: u64,
     /// The state machine already includes the entries up to this index. It can exceed the stored commit index.
@@ -43,6 +44,7 @@ pub(super) struct Replica {
     /// A snapshot is being installed, so nothing may change.
     pub is_frozen: bool,
     pub recovery: Recovery,
+    pub takeover: Option<Takeover>,
     pub election: Election,
     pub leadership: Option<Box<Leadership>>,
     pub followers: Followers,
@@ -99,6 +101,7 @@ impl Replica {
             is_damaged,
             is_frozen: false,
             recovery: Recovery::new(context),
+            takeover: None,
             election: Election::default(),
             leadership: None,
             followers: Followers::default(),
@@ -364,12 +367,15 @@ impl Replica {
         if membership.version <= self.membership.version || self.membership.has_retired(self.id) {
             return;
         }
-        let previous = std::mem::replace(&mut self.membership, membership);
+        let previous = self.get_counted_membership().into_owned();
+        self.membership = membership;
         context.has_membership_change = true;
         if self.membership.has_retired(self.id) {
             return;
         }
-        self.raft.change_members(&previous, &self.membership);
+        self.complete_takeover();
+        let next = self.get_counted_membership().into_owned();
+        self.raft.change_members(&previous, &next);
         // A leader may inherit its own demotion, after which `raft` leaves it the leader.
         if self.leadership.is_some() && !self.raft.is_voter() {
             self.step_down(self.get_term(), context);
@@ -391,11 +397,13 @@ impl Replica {
     /// Returns whether the replica needs further ticks.
     pub fn tick(&mut self, context: &mut Context) -> bool {
         if self.is_frozen {
-            true
-        } else if self.leadership.is_some() {
-            self.tick_leader(context)
-        } else {
-            self.tick_recovery(context) | self.tick_election(context)
+            return true;
         }
+        self.tick_takeover(context);
+        let is_active = match self.leadership.is_some() {
+            true => self.tick_leader(context),
+            false => self.tick_recovery(context) | self.tick_election(context),
+        };
+        is_active || self.takeover.is_some()
     }
 }

@@ -111,6 +111,103 @@ fn run_outage_seed(seed: u64) -> World {
     world
 }
 
+/// Three nodes crash, pause and lose links, always with their own disks, and the operator confirms any disk at any time.
+fn run_takeover_seed(seed: u64) -> World {
+    let mut world = World::start(seed, 3, 2, generate_world(seed).options);
+    for _ in 0..12 {
+        degrade_network(&mut world);
+        let demoted = world.random.random_range(1..=3);
+        let lost = (demoted + world.random.random_range(0..2)) % 3 + 1;
+        let (loss_step, return_step) = (world.random.random_range(90..200), world.random.random_range(90..200));
+        world.isolate_node(demoted);
+        for step in 0..500 {
+            submit_load(&mut world);
+            if step == loss_step {
+                world.isolate_node(lost);
+            }
+            if step == return_step {
+                let is_kept = |node| node == lost && step >= loss_step;
+                world.network.blocked.retain(|(from, to)| is_kept(*from) || is_kept(*to));
+            }
+            let [node, other] = [(); 2].map(|()| world.random.random_range(1..=3));
+            match world.random.random_range(0..300) {
+                0 => world.cut_power(node),
+                1..=3 => world.network.blocked.retain(|link| ![(node, other), (other, node)].contains(link)),
+                4..=20 => world.start_node(node),
+                21..=40 => drop(world.submit_request(node, Request::ConfirmDisk)),
+                _ => {}
+            }
+            let delay_ms = world.random.random_range(0..20);
+            world.run_for(delay_ms);
+        }
+        end_faults(&mut world);
+        world.wait_until_settled();
+        (0..2).for_each(|shard| _ = world.commit_entry(shard, 8));
+        world.check_convergence();
+    }
+    world
+}
+
+/// Links are slow for large entries, and disks hang or run short of space. No operator acts when that ends.
+fn run_slow_fault_seed(seed: u64) -> World {
+    let mut world = generate_world(seed);
+    world.options.max_queued_bytes = 8 << 20;
+    world.options.max_message_bytes = world.options.max_message_bytes.max(16 << 10);
+    for node in world.list_nodes() {
+        world.kill_node(node);
+        world.start_node(node);
+    }
+    world.wait_until_settled();
+    for _ in 0..3 {
+        for _ in 0..600 {
+            submit_load(&mut world);
+            let node = *world.list_nodes().choose(&mut world.random).unwrap();
+            let bytes_per_ms = *[20, 125, 500].choose(&mut world.random).unwrap();
+            let delay_ms = *[0, 0, 2_000, 20_000, 70_000].choose(&mut world.random).unwrap();
+            let capacity_bytes =
+                *[None, None, Some(0), Some(1 << 20), Some(4 << 20)].choose(&mut world.random).unwrap();
+            match world.random.random_range(0..300) {
+                0 => world.network.lane_bytes_per_ms = Some(bytes_per_ms),
+                1 | 2 => world.network.slow_node = Some((node, bytes_per_ms)),
+                3 | 4 => world.network = Network::default(),
+                5 | 6 => world.get_machine(node).sync_delay_ms = delay_ms,
+                7 => world.get_machine(node).installation_delay_ms = delay_ms,
+                8 | 9 => world.machines[&node].disk.state_machine.set_capacity(capacity_bytes),
+                10 => world.machines[&node].disk.state_machine.set_disk_full(capacity_bytes.is_some()),
+                11 => world.cut_power(node),
+                12..=20 => world.start_node(node),
+                21..=23 => {
+                    let (shard, length) = (world.random.random_range(0..world.map.shard_count), 1 << 20);
+                    let length = world.random.random_range(length / 16..length);
+                    for leader in world.list_leaders(shard) {
+                        world.propose(shard, leader, length, Priority::Bulk);
+                    }
+                }
+                _ => {}
+            }
+            let delay_ms = world.random.random_range(0..200);
+            world.run_for(delay_ms);
+        }
+        end_faults(&mut world);
+        world.wait_until_settled();
+        (0..world.map.shard_count).for_each(|shard| _ = world.commit_entry(shard, 8));
+        world.check_convergence();
+    }
+    world
+}
+
+#[test]
+fn takeovers_at_any_time_lose_nothing_and_heal() {
+    let totals = run_seeds(run_takeover_seed, 0..20);
+    assert!(totals[..3].iter().all(|total| *total > 0));
+}
+
+#[test]
+fn slow_links_and_hung_or_full_disks_lose_nothing_and_heal() {
+    let totals = run_seeds(run_slow_fault_seed, 0..20);
+    assert!(totals[..4].iter().all(|total| *total > 0));
+}
+
 #[test]
 fn successive_rollbacks_during_an_outage_lose_nothing_and_heal() {
     check_seeds(run_outage_seed, 0..50);
@@ -122,6 +219,11 @@ fn random_faults_lose_nothing_and_heal() {
 }
 
 pub fn check_seeds(run_seed: fn(u64) -> World, default_seeds: Range<u64>) {
+    assert!(run_seeds(run_seed, default_seeds).iter().all(|total| *total > 0));
+}
+
+/// Returns the commits, barriers, snapshot bytes, witness starts and abstentions of all seeds.
+fn run_seeds(run_seed: fn(u64) -> World, default_seeds: Range<u64>) -> [u64; 5] {
     let (mut failed_seeds, mut totals) = (Vec::new(), [0; 5]);
     for seed in get_seeds(default_seeds) {
         match panic::catch_unwind(|| run_seed(seed)) {
@@ -138,7 +240,7 @@ pub fn check_seeds(run_seed: fn(u64) -> World, default_seeds: Range<u64>) {
     }
     println!("commits, barriers, snapshot bytes, witness starts, abstentions: {totals:?}");
     assert_eq!(failed_seeds, [0; 0], "these seeds failed");
-    assert!(totals.iter().all(|total| *total > 0));
+    totals
 }
 
 #[test]

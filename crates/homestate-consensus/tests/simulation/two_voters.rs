@@ -1,8 +1,8 @@
 //! A cluster of three nodes, in which one is demoted and two voters remain.
 
 use homestate_consensus::{
-    NodeId, Options,
-    node::{Message, RaftMessage, Request},
+    NodeId, Options, Priority,
+    node::{Message, RaftMessage, Reply, Request},
     simulation::{Disk, World},
 };
 
@@ -70,9 +70,7 @@ fn demoted_node_that_returns_replaces_no_lost_voter() {
         let lost = if loses_leader { leader } else { follower };
         world.cut_power(lost);
         world.set_paused(demoted, false);
-        world.run_for(5_000);
-        world.call(demoted, Request::ConfirmDisk).unwrap();
-        world.run_for(5_000);
+        world.run_for(10_000);
         assert!(world.get_status().stalled_shards.contains(&0));
 
         if is_disk_lost {
@@ -95,4 +93,108 @@ fn demoted_node_counts_again_within_300_ms_of_its_restart() {
         assert!(world.commit_entry(0, 8) < 1_000);
         heal_and_check(&mut world);
     }
+}
+
+fn confirm_disks(world: &mut World, nodes: &[NodeId]) {
+    nodes.iter().for_each(|node| drop(world.call(*node, Request::ConfirmDisk).unwrap()));
+}
+
+#[test]
+fn confirmed_survivors_replace_the_lost_voter_and_lose_nothing() {
+    // The longest outage outlasts the repair delay and the retained log.
+    for outage_ms in [2_000, 400_000] {
+        for (loses_leader, is_survivor_restarted) in [(false, false), (false, true), (true, false), (true, true)] {
+            let options =
+                Options { retained_log_bytes: if outage_ms > 2_000 { 0 } else { 1 << 20 }, ..Options::default() };
+            let (mut world, [leader, follower, demoted]) = start_world(3, options);
+            world.set_paused(demoted, true);
+            world.run_for(2_000);
+            world.commit_entry(0, 8);
+            world.run_for(outage_ms);
+            world.commit_entry(0, 8);
+            let (lost, survivor) = if loses_leader { (leader, follower) } else { (follower, leader) };
+            world.cut_power(lost);
+            if is_survivor_restarted {
+                world.cut_power(survivor);
+                world.start_node(survivor);
+            }
+            world.set_paused(demoted, false);
+            world.run_for(5_000);
+            assert!(world.get_status().stalled_shards.contains(&0));
+
+            confirm_disks(&mut world, &[demoted, survivor]);
+            assert!(world.commit_entry(0, 8) < 3_000);
+            world.wait_until("no stalled group", 100, |world| world.get_status().stalled_shards.is_empty());
+            heal_and_check(&mut world);
+        }
+    }
+}
+
+#[test]
+fn confirmed_learner_with_the_longest_log_replaces_the_lost_voter() {
+    let (mut world, [leader, follower, demoted]) = start_world(3, Options::default());
+    world.set_paused(demoted, true);
+    world.run_for(3_000);
+    drop_raft_messages(&mut world, follower, |_| true);
+    world.set_paused(demoted, false);
+    let last_index = world.get_replica(follower, 0).unwrap().last_index;
+    world
+        .wait_until("the promotion's entry", 1, |world| world.get_replica(demoted, 0).unwrap().last_index > last_index);
+    world.cut_power(leader);
+    world.run_for(2_000);
+    world.network.message_filter = None;
+    confirm_disks(&mut world, &[follower, demoted]);
+    assert!(world.commit_entry(0, 8) < 3_000);
+    heal_and_check(&mut world);
+}
+
+#[test]
+fn confirmed_survivors_complete_a_demotion_that_the_lost_voter_has_missed() {
+    let (mut world, [leader, follower, demoted]) = start_world(3, Options::default());
+    let last_index = world.get_replica(leader, 0).unwrap().last_index;
+    world.set_paused(demoted, true);
+    drop_raft_messages(&mut world, follower, |message| !message.entries.is_empty());
+    world.wait_until("the demotion's entry", 1, |world| world.get_replica(leader, 0).unwrap().last_index > last_index);
+    world.cut_power(follower);
+    world.set_paused(demoted, false);
+    world.run_for(5_000);
+    confirm_disks(&mut world, &[leader, demoted]);
+    assert!(world.commit_entry(0, 8) < 3_000);
+    heal_and_check(&mut world);
+}
+
+#[test]
+fn confirmation_of_both_voters_across_a_partition_loses_nothing() {
+    let (mut world, [leader, follower, demoted]) = start_world(3, Options::default());
+    world.set_paused(demoted, true);
+    world.run_for(3_000);
+    world.propose(0, world.get_leader(0), 8, Priority::Interactive);
+    world.network.blocked.extend([(leader, follower), (follower, leader)]);
+    world.run_for(1_000);
+    world.set_paused(demoted, false);
+    world.run_for(1_000);
+    confirm_disks(&mut world, &[follower, leader]);
+    assert!(world.commit_entry(0, 8) < 3_000);
+    heal_and_check(&mut world);
+}
+
+#[test]
+fn confirmation_applies_to_no_later_failure() {
+    let (mut world, [leader, follower, demoted]) = start_world(3, Options::default());
+    world.set_paused(demoted, true);
+    world.run_for(3_000);
+    world.commit_entry(0, 8);
+    assert_eq!(world.call(leader, Request::ConfirmDisk), Ok(Reply::Shards(Vec::new())));
+    drop_raft_messages(&mut world, demoted, |_| true);
+    world.set_paused(follower, true);
+    world.set_paused(demoted, false);
+    world.run_for(2_000);
+    assert!(matches!(world.call(leader, Request::ConfirmDisk), Ok(Reply::Shards(shards)) if shards.contains(&0)));
+    world.set_paused(follower, false);
+    world.commit_entry(0, 8);
+    world.cut_power(follower);
+    world.network.message_filter = None;
+    world.run_for(10_000);
+    assert!(world.get_status().stalled_shards.contains(&0));
+    heal_and_check(&mut world);
 }

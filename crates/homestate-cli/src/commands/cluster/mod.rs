@@ -74,7 +74,7 @@ pub enum Command {
         #[arg(long = "zone", value_name = "ZONE")]
         zones: Vec<String>,
     },
-    /// Assert that a restarted node's disk is current, so that it votes while a peer is dead.
+    /// Assert that a node's disk is current, so that it forms a quorum while a peer is dead.
     /// A wrong assertion can lose confirmed data
     ConfirmDisk(NodeArgs),
     /// Recall every device's escrow share and grant no new ones

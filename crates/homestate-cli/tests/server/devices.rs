@@ -18,11 +18,12 @@ use homestate::{
     Write,
     action::{Action, ActionState, MemoryGuard},
 };
+use homestate_net::{ClientHello, Priority};
 use homestate_server::test_controls::TestControls;
 use rand::RngCore;
 use tempfile::TempDir;
 use tokio::{
-    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream},
     sync::{mpsc, oneshot},
 };
 
@@ -37,6 +38,8 @@ struct Faults {
     download_limit_bytes: AtomicU64,
     /// If present, each downloaded buffer waits for an approval. Dropping that ends the connection.
     download_approvals: std::sync::Mutex<Option<mpsc::UnboundedSender<oneshot::Sender<()>>>>,
+    /// If present, it gets the address and the stream of each dial, and no node does.
+    stalled_dials: std::sync::Mutex<Option<mpsc::UnboundedSender<(String, DuplexStream)>>>,
     dial_count: AtomicU64,
     download_bytes: AtomicU64,
 }
@@ -50,6 +53,11 @@ impl Dialer for FaultyDialer {
             faults.dial_count.fetch_add(1, SeqCst);
             if faults.is_refusing.load(SeqCst) {
                 return Err(io::ErrorKind::ConnectionRefused.into());
+            }
+            if let Some(dials) = &*faults.stalled_dials.lock().unwrap() {
+                let (device_stream, node_stream) = tokio::io::duplex(16 << 10);
+                let _ = dials.send((address.to_owned(), node_stream));
+                return Ok(Box::new(device_stream) as BoxedStream);
             }
             let (node_reader, mut node_writer) = tokio::io::split(TcpDialer.dial(address).await?);
             let (device_stream, relay_stream) = tokio::io::duplex(16 << 10);
@@ -202,6 +210,30 @@ async fn sync_resumes_after_refused_connections_and_after_a_one_way_partition() 
     wait_until("the device hedges", async || faults.dial_count.load(SeqCst) > dial_count).await;
     faults.is_dropping_downloads.store(false, SeqCst);
     wait_until("the write is confirmed", async || laptop.is_confirmed(version).unwrap()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_action_repeats_the_background_hedge_of_an_idle_device_as_an_urgent_one() {
+    let household = Household::create().await;
+    let (laptop, faults) = household.join("laptop").await;
+    laptop.start_background_sync();
+    laptop.sync().await.unwrap();
+    let (sender, mut dials) = mpsc::unbounded_channel();
+    *faults.stalled_dials.lock().unwrap() = Some(sender);
+    faults.is_dropping_downloads.store(true, SeqCst);
+    let mut hellos = Vec::new();
+    let mut wait_for_dial = async |priority| loop {
+        let (address, stream) = dials.recv().await.unwrap();
+        // An attempt may be replaced before it has sent anything.
+        hellos.extend(ClientHello::read(stream).await.ok().map(|hello| (hello.get_priority(), address, hello)));
+        if let Some((_, address, _)) = hellos.iter().find(|hello| hello.0 == priority) {
+            return address.clone();
+        }
+    };
+    let first_address = wait_for_dial(Priority::Background).await;
+    laptop.submit_action(Action::new("trip", "book")).unwrap();
+    // The hedge of the next timeout would go to the next node.
+    assert_eq!(wait_for_dial(Priority::Urgent).await, first_address);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -27,22 +27,23 @@ pub(super) struct Standbys<'a> {
     pub leader_hint: Option<String>,
     pub move_time: Option<Instant>,
     is_moving: bool,
+    /// The last hedge began while nothing waited for it, so it may wait behind every other handshake.
+    has_background_hedge: bool,
     /// The active session has caught up.
     pub is_synchronized: bool,
 }
 
 impl<'a> Standbys<'a> {
     pub fn new(context: &'a Arc<Context>, active_address: &str) -> Self {
-        let mut addresses = context.list_addresses();
-        addresses.sort_by_key(|address| address == active_address);
         Self {
             context,
             attempts: FuturesUnordered::new(),
-            addresses,
+            addresses: list_hedge_addresses(context, active_address),
             input_count: 0,
             leader_hint: None,
             move_time: None,
             is_moving: false,
+            has_background_hedge: false,
             is_synchronized: false,
         }
     }
@@ -60,6 +61,7 @@ impl<'a> Standbys<'a> {
         } else {
             active.connection.liveness.priority
         };
+        self.has_background_hedge = priority == Priority::Background && !is_moving && !active.has_pending_work();
         self.attempts.push(spawn_attempt(self.context, address, priority));
     }
 
@@ -94,9 +96,15 @@ impl<'a> Standbys<'a> {
         if self.is_moving { active.is_awaiting_reply() } else { active.input_count != self.input_count }
     }
 
+    /// Call it after each step. It also repeats a background hedge at once when work appears, because the silence has
+    /// lasted so long that the next timeout may be seconds away.
     pub fn cancel_if_needless(&mut self, active: &Link) {
-        if !self.attempts.is_empty() && self.is_needless(active) {
+        if (!self.attempts.is_empty() || self.has_background_hedge) && self.is_needless(active) {
             self.attempts.clear();
+            self.has_background_hedge = false;
+        } else if self.has_background_hedge && active.has_pending_work() {
+            self.addresses = list_hedge_addresses(self.context, &active.address);
+            self.start_hedge(active);
         }
     }
 
@@ -109,6 +117,12 @@ impl<'a> Standbys<'a> {
             self.context.update_route(|route| route.book.record_session(&active.address, hint.as_deref()));
         }
     }
+}
+
+fn list_hedge_addresses(context: &Context, active_address: &str) -> Vec<String> {
+    let mut addresses = context.list_addresses();
+    addresses.sort_by_key(|address| address == active_address);
+    addresses
 }
 
 /// The attempts are not polled while the active session waits for the step lock. An attempt that

@@ -107,7 +107,12 @@ impl LightHousehold {
                 Error::Closed(_) => "light.retries.closed",
                 _ => "light.retries.connection",
             });
-            let idle_delay = backoff.draw_background_delay(&SystemRandom);
+            let idle_delay = match error {
+                Error::Closed(homestate::CloseReason::Evicted { retry_after_ms }) => {
+                    Duration::from_millis(retry_after_ms)
+                }
+                _ => backoff.draw_background_delay(&SystemRandom),
+            };
             sleep(backoff.take_delay(&error, &SystemRandom)).await;
             if device.has_synchronized.load(Relaxed) {
                 self.wait_while_idle(device, idle_delay).await;
@@ -130,18 +135,23 @@ impl LightHousehold {
         device.has_synchronized.load(Relaxed) && held.any(|action| action.submitted_s > start_s)
     }
 
-    /// Returns after `delay`, or once the device has something to send.
-    async fn wait_while_idle(&self, device: &LightDevice, delay: Duration) {
-        let is_confirmed = || {
+    fn has_pending_work(&self, device: &LightDevice) -> bool {
+        let is_confirmed = {
             let replica = &self.state.lock().model.devices[device.index];
             replica.visible == replica.confirmed
         };
-        let wait_for_work = async {
-            while is_confirmed() && !self.has_held_action(device) {
-                device.changed.notified().await;
-            }
-        };
-        let _ = timeout(delay, wait_for_work).await;
+        !is_confirmed || self.has_held_action(device)
+    }
+
+    async fn wait_for_pending_work(&self, device: &LightDevice) {
+        while !self.has_pending_work(device) {
+            device.changed.notified().await;
+        }
+    }
+
+    /// Returns after `delay`, or once the device has something to send.
+    async fn wait_while_idle(&self, device: &LightDevice, delay: Duration) {
+        let _ = timeout(delay, self.wait_for_pending_work(device)).await;
     }
 
     /// Sets `has_answered` at the node's first byte.
@@ -186,9 +196,29 @@ impl LightHousehold {
         Ok(Connection { framed: Framed::new(stream, MAX_MESSAGE_BYTES), address, round_trip })
     }
 
+    /// A device that has caught up dials in the background, and starts again once it has something to send.
     async fn connect_any_node(&self, device: &LightDevice, backoff: &mut Backoff) -> Result<Connection> {
-        let is_urgent = device.is_foreground || self.has_held_action(device);
-        let priority = if is_urgent { Priority::Foreground } else { Priority::Background };
+        if device.has_synchronized.load(Relaxed) {
+            tokio::select! {
+                biased;
+                () = self.wait_for_pending_work(device) => {}
+                result = self.run_dial_plan(device, Priority::Background, backoff) => return result,
+            }
+        }
+        let priority = match device.has_synchronized.load(Relaxed) {
+            true => Priority::Urgent,
+            false if device.is_foreground || self.has_held_action(device) => Priority::Foreground,
+            false => Priority::Background,
+        };
+        self.run_dial_plan(device, priority, backoff).await
+    }
+
+    async fn run_dial_plan(
+        &self,
+        device: &LightDevice,
+        priority: Priority,
+        backoff: &mut Backoff,
+    ) -> Result<Connection> {
         let mut plan = DialPlan::new(device.route.lock().list_addresses(self.plan.index + device.index), priority);
         let (mut attempts, mut last_error) = (FuturesUnordered::new(), build_error("", "no node has an address"));
         loop {
@@ -273,6 +303,7 @@ impl<'a> SessionDriver<'a> {
 
     async fn run(&mut self, connection: &mut Connection, goal: Goal, backoff: &Backoff) -> Result<()> {
         let (mut incoming, mut hedges, mut hedge_count) = (None, FuturesUnordered::new(), 0);
+        let mut has_background_hedge = false;
         loop {
             if incoming.take_if(|message| matches!(message, Message::Restart)).is_some() {
                 self.household.add_count("light.session_restarts");
@@ -286,17 +317,23 @@ impl<'a> SessionDriver<'a> {
             if goal == Goal::Synchronize && self.phase == ConnectionPhase::Synced && !self.session.is_awaiting_reply() {
                 return Ok(());
             }
+            if has_background_hedge && !self.is_idle() {
+                hedges.push(Box::pin(self.start_hedge(&connection.address, 0)));
+                (has_background_hedge, hedge_count) = (false, 1);
+            }
             let (deadline, action) = self.liveness.get_timeout();
             tokio::select! {
                 biased;
                 result = receive_message(&mut connection.framed) => {
                     incoming = Some(result.map_err(|error| build_error(&connection.address, error))?);
                     hedges.clear();
+                    has_background_hedge = false;
                 }
                 Some(result) = hedges.next() => {
                     let Ok(replacement) = result else { continue };
                     self.replace_connection(connection, replacement);
                     hedges.clear();
+                    has_background_hedge = false;
                 }
                 () = self.device.changed.notified() => {}
                 () = sleep_until(deadline) => {
@@ -308,13 +345,17 @@ impl<'a> SessionDriver<'a> {
                                 hedges.clear();
                             }
                             hedges.push(Box::pin(self.start_hedge(&connection.address, hedge_count)));
-                            hedge_count += 1;
+                            (has_background_hedge, hedge_count) = (self.is_idle(), hedge_count + 1);
                         }
                         TimeoutAction::Abandon => return Err(build_error(&connection.address, "the node is silent")),
                     }
                 }
             }
         }
+    }
+
+    fn is_idle(&self) -> bool {
+        self.phase == ConnectionPhase::Synced && self.submissions.is_empty()
     }
 
     /// Dials the other nodes in turn.
@@ -327,7 +368,7 @@ impl<'a> SessionDriver<'a> {
         household.add_count("light.hedges");
         let mut addresses = device.route.lock().list_addresses(household.plan.index + device.index);
         addresses.sort_by_key(|address| (address == active_address, self.leader_hint.as_ref() == Some(address)));
-        let is_idle = self.phase == ConnectionPhase::Synced && self.submissions.is_empty();
+        let is_idle = self.is_idle();
         let priority = if is_idle { Priority::Background } else { self.liveness.priority };
         household.connect_node(device, addresses.swap_remove(hedge_count % addresses.len()), priority, Arc::default())
     }

@@ -39,6 +39,6 @@ pub use preview::Previewer;
 pub use protocol::{Priority, Protocol};
 pub use proxy::HttpProxy;
 pub use tls::{
-    Accepted, Acceptor, ClientHello, Connected, Connector, StartedHandshake, TlsStream, build_https_client_config,
-    build_https_config,
+    ACKNOWLEDGEMENT_INTERVAL, Accepted, Acceptor, ClientHello, Connected, Connector, MAX_QUEUE_TIME, StartedHandshake,
+    TlsStream, build_https_client_config, build_https_config,
 };

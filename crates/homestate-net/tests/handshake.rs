@@ -9,7 +9,7 @@ use std::{
 };
 
 use homestate_core::{DeviceId, HouseholdId, Principal, Role};
-use homestate_net::{enrollment::derive_device_id, *};
+use homestate_net::{ACKNOWLEDGEMENT_INTERVAL, MAX_QUEUE_TIME, enrollment::derive_device_id, *};
 
 const YEAR_S: i64 = 365 * 86_400;
 
@@ -176,17 +176,25 @@ async fn invite_and_signing_request_produce_working_credentials() {
 async fn acknowledged_hello_completes_its_handshake() {
     let cluster = Cluster::new();
     let connector = Connector::for_node(&cluster.issue_device(1, 0), Protocol::Sync).unwrap();
-    let (client, server) = tokio::io::duplex(64 << 10);
-    let (sender, mut inputs) = tokio::sync::mpsc::unbounded_channel();
-    let client = tokio_util::io::InspectReader::new(client, move |input| sender.send(input.to_vec()).unwrap());
-    let run_server = async {
-        let mut hello = ClientHello::read(server).await?;
-        hello.acknowledge().await?;
-        assert_eq!(inputs.recv().await.unwrap(), [22]);
-        cluster.acceptor.answer_hello(hello).await
-    };
-    let (connected, accepted) = tokio::try_join!(connector.connect(client), run_server).unwrap();
-    assert_eq!((connected.identity, accepted.protocol), (Identity::Node(1), Protocol::Sync));
+    for acknowledgement_count in 1..=16 {
+        let (client, server) = tokio::io::duplex(64 << 10);
+        let (sender, mut inputs) = tokio::sync::mpsc::unbounded_channel();
+        let client = tokio_util::io::InspectReader::new(client, move |input| sender.send(input.to_vec()).unwrap());
+        let run_server = async {
+            let mut hello = ClientHello::read(server).await?;
+            hello.acknowledge().await?;
+            assert_eq!(inputs.recv().await.unwrap(), [22]);
+            for index in 1..acknowledgement_count {
+                hello.acknowledge().await?;
+                if ACKNOWLEDGEMENT_INTERVAL * index < MAX_QUEUE_TIME {
+                    assert_eq!(inputs.recv().await.unwrap().len(), 1);
+                }
+            }
+            cluster.acceptor.answer_hello(hello).await
+        };
+        let (connected, accepted) = tokio::try_join!(connector.connect(client), run_server).unwrap();
+        assert_eq!((connected.identity, accepted.protocol), (Identity::Node(1), Protocol::Sync));
+    }
 }
 
 #[tokio::test]

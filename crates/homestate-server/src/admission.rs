@@ -31,8 +31,6 @@ use crate::config::AdmissionConfig;
 const REVERSE_GRANT_INTERVAL: u64 = 4;
 /// A class that has waited for this many grants goes first, so that none starves between two busy ones.
 const MAX_SKIPPED_GRANT_COUNT: u64 = 64;
-/// Urgent handshakes leave this fraction (1/n) of the queue to foreground ones.
-const FOREGROUND_QUEUE_DIVISOR: usize = 8;
 /// From a quarter of `max_bulk_waiter_count` on, one grant in this many starts a handshake. A reconnect takes about
 /// that many grants.
 const BUSY_HANDSHAKE_INTERVAL: u64 = 8;
@@ -41,8 +39,6 @@ const OVERLOAD_HANDSHAKE_INTERVAL: u64 = 32;
 /// An evicted device that has nothing to send waits this many times `retry_after_ms`, since its return evicts another.
 const EVICTION_DELAY_FACTOR: u64 = 5;
 const MIN_DELAYED_HANDSHAKES: usize = 16;
-/// From a longer queue the newest connection is served, because the oldest may have been abandoned.
-const MAX_FIFO_HANDSHAKES: usize = 256;
 
 /// In order of priority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -66,7 +62,6 @@ impl Class {
     }
 }
 
-/// In the order in which they are shed.
 const HANDSHAKE_START_CLASSES: [Class; 3] = [Class::BackgroundHandshake, Class::HandshakeStart, Class::UrgentHandshake];
 
 const CLASSES: [Class; 7] = [
@@ -172,7 +167,7 @@ impl Admission {
         })
     }
 
-    /// Queues at once. Resolves to `None` only for the start of a handshake that was displaced.
+    /// Queues at once. Each class is served in the order of arrival.
     pub fn acquire_permit(self: &Arc<Self>, class: Class) -> impl Future<Output = Option<Permit>> + use<> {
         let (receiver, start_time) = (self.enqueue(class), Instant::now());
         async move {
@@ -193,14 +188,6 @@ impl Admission {
             state.wait_start_counts[class as usize] = state.grant_count;
         }
         state.waiters[class as usize].push_back(sender);
-        let max_count = self.get_max_waiting_handshakes();
-        if state.count_waiting_handshakes() > max_count {
-            let _oldest = HANDSHAKE_START_CLASSES.into_iter().find_map(|class| {
-                let min_count = if class == Class::HandshakeStart { max_count / FOREGROUND_QUEUE_DIVISOR } else { 0 };
-                let waiters = &mut state.waiters[class as usize];
-                if waiters.len() > min_count { waiters.pop_front() } else { None }
-            });
-        }
         self.grant_permits(state);
         receiver
     }
@@ -253,6 +240,10 @@ impl Admission {
         CloseReason::Evicted { retry_after_ms: EVICTION_DELAY_FACTOR * self.draw_retry_after_ms() }
     }
 
+    pub fn get_grant_count(&self) -> u64 {
+        self.state.lock().grant_count
+    }
+
     pub fn get_waiter_count(&self) -> usize {
         self.state.lock().count_waiting_households()
     }
@@ -275,12 +266,6 @@ impl Admission {
             || state.byte_count >= self.config.max_bulk_bytes
     }
 
-    /// A further connection closes the oldest, before any work is spent on it. It is below `max_handshake_count`, because
-    /// a device that waits in the listen queue gets no sign of life, and dials a node that would only relay its session.
-    fn get_max_waiting_handshakes(&self) -> usize {
-        self.config.max_handshake_count - self.config.max_handshake_count / 8
-    }
-
     /// Returns how many grants there are for each that prefers the start of a handshake.
     fn get_handshake_interval(&self, state: &State) -> u64 {
         let (waiter_count, limit) = (state.count_waiting_households(), self.config.max_bulk_waiter_count);
@@ -301,9 +286,9 @@ impl Admission {
         if !state.grant_count.is_multiple_of(self.get_handshake_interval(state)) {
             classes.sort_by_key(|class| class.is_throttled());
         }
-        classes.sort_by_key(|class| {
-            state.grant_count - state.wait_start_counts[*class as usize] < MAX_SKIPPED_GRANT_COUNT
-        });
+        let is_overdue =
+            |class: &Class| state.grant_count - state.wait_start_counts[*class as usize] >= MAX_SKIPPED_GRANT_COUNT;
+        classes.sort_by_key(|class| !is_overdue(class));
         // An upload is already in memory, and running it is what frees its bytes.
         let adds_bytes = |class| matches!(class, Class::SmallCatchUp | Class::Download);
         // Even a reversed grant serves a foreground handshake first.
@@ -311,7 +296,7 @@ impl Admission {
         let has_room = state.byte_count < self.config.max_bulk_bytes;
         classes
             .into_iter()
-            .filter(|class| *class != Class::BackgroundHandshake || !has_foreground_handshake)
+            .filter(|class| *class != Class::BackgroundHandshake || !has_foreground_handshake || is_overdue(class))
             .find(|class| !state.waiters[*class as usize].is_empty() && (has_room || !adds_bytes(*class)))
     }
 
@@ -319,9 +304,7 @@ impl Admission {
         while state.free_permit_count > 0
             && let Some(class) = self.select_class(&state)
         {
-            let waiters = &mut state.waiters[class as usize];
-            let is_lifo = HANDSHAKE_START_CLASSES.contains(&class) && waiters.len() > MAX_FIFO_HANDSHAKES;
-            let waiter = if is_lifo { waiters.pop_back() } else { waiters.pop_front() };
+            let waiter = state.waiters[class as usize].pop_front();
             if let Some(waiter) = waiter.filter(|waiter| !waiter.is_closed()) {
                 state.free_permit_count -= 1;
                 state.grant_count += 1;
@@ -397,14 +380,6 @@ mod tests {
     }
 
     #[test]
-    fn full_queue_of_urgent_handshakes_admits_a_foreground_one() {
-        let admission = build_admission(100);
-        let limit = admission.get_max_waiting_handshakes();
-        let grants = list_grants(&admission, &[vec![UrgentHandshake; limit], vec![HandshakeStart]].concat());
-        assert!(grants.contains(&limit) && !grants.contains(&0));
-    }
-
-    #[test]
     fn the_share_of_new_handshakes_falls_before_sessions_are_refused() {
         let classes = [vec![HandshakeStart; 64], vec![Download; 200]].concat();
         let count_handshakes =
@@ -413,15 +388,10 @@ mod tests {
     }
 
     #[test]
-    fn long_handshake_queue_serves_the_newest_and_drops_the_oldest() {
-        let admission = build_admission(100);
-        let limit = admission.get_max_waiting_handshakes();
-        assert!(limit < admission.config.max_handshake_count, "the listener must keep accepting");
-        let grants = list_grants(&admission, &vec![HandshakeStart; limit + 1]);
-        assert_eq!((grants[0], grants.len()), (limit, limit));
-        assert!(!grants.contains(&0));
-        let grants = list_grants(&admission, &[vec![HandshakeStart; limit], vec![BackgroundHandshake]].concat());
-        assert!(grants.contains(&0) && !grants.contains(&limit), "a background handshake is dropped first");
+    fn long_handshake_queue_is_served_in_order_and_starves_no_background_handshake() {
+        let classes = [vec![HandshakeStart; 1000], vec![BackgroundHandshake]].concat();
+        let expected = Vec::from_iter((0..64).chain([1000]).chain(64..1000));
+        assert_eq!(list_grants(&build_admission(100), &classes), expected);
     }
 
     #[test]

@@ -33,6 +33,8 @@ const MIN_IDLE_DURATION: Duration = Duration::from_millis(KEEPALIVE_INTERVAL_MS 
 const TURN_DURATION: Duration = Duration::from_secs(30);
 /// The number of random connections among which one is chosen, so that an eviction takes constant time.
 const SAMPLE_COUNT: usize = 32;
+/// This fraction (1/n) of the slots is not lent, so that the handshakes in progress evict nothing.
+const UNLENT_DIVISOR: usize = 16;
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// [`ConnectionStatus::is_at_limit`] holds for this long after a warning.
 const LIMIT_REPORT_DURATION: Duration = Duration::from_secs(60);
@@ -98,11 +100,22 @@ impl ConnectionTable {
             let Some((_, evicted)) = evicted else { return Err(handshake_permit) };
             let _ = evicted.eviction.send(handshake_permit);
         }
+        Ok(self.insert_entry(&mut state, now, MIN_IDLE_DURATION))
+    }
+
+    /// Returns a slot for a connection that waits for its handshake, unless the table is nearly full. It counts as idle.
+    pub fn lend_slot(self: &Arc<Self>) -> Option<Slot> {
+        let mut state = self.state.lock();
+        let has_room = state.entries.len() < self.max_count - self.max_count.div_ceil(UNLENT_DIVISOR);
+        has_room.then(|| self.insert_entry(&mut state, Instant::now(), Duration::ZERO))
+    }
+
+    fn insert_entry(self: &Arc<Self>, state: &mut State, now: Instant, active_duration: Duration) -> Slot {
         state.last_id += 1;
         let (id, (sender, receiver)) = (state.last_id, oneshot::channel());
-        let activity = Arc::new(Activity::new(MIN_IDLE_DURATION.as_millis() as u64));
+        let activity = Arc::new(Activity::new(active_duration.as_millis() as u64));
         state.entries.insert(id, Entry { admission_time: now, activity: activity.clone(), eviction: sender });
-        Ok(Slot { table: self.clone(), id, admission_time: now, activity, eviction: maybe_done(receiver) })
+        Slot { table: self.clone(), id, admission_time: now, activity, eviction: maybe_done(receiver) }
     }
 
     fn warn_of_limit(&self, state: &mut State, now: Instant) {

@@ -1,27 +1,27 @@
 //! The listener for devices and forwarding nodes: TLS handshake, then dispatch by protocol.
 
+mod handshake_queue;
+
 use std::{io, net::SocketAddr, pin::pin, sync::Arc, task::Poll, time::Duration};
 
-use homestate_net::{Accepted, Acceptor, ClientHello, Identity, Priority, Protocol};
+use homestate_net::{Accepted, Acceptor, ClientHello, Identity, Protocol};
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 use tokio::{
     net::{TcpListener, TcpStream},
-    sync::{OwnedSemaphorePermit, Semaphore},
+    sync::OwnedSemaphorePermit,
     time::timeout,
 };
 
+use self::handshake_queue::HandshakeQueue;
 use crate::{
     Node,
-    admission::Class,
+    admission::{Class, Permit},
     connection::Connection,
     enrollment, forward,
     proxy_protocol::{ClientListener, Incoming},
 };
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// Shorter than the 5 s after which a device dials another node, which would only relay its session to this one. A
-/// device whose handshake is shed dials this node again.
-const MAX_HANDSHAKE_QUEUE_TIME: Duration = Duration::from_secs(4);
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const LISTEN_BACKLOG: i32 = 65_535;
 /// The kernel closes a connection whose data stays unacknowledged or unread for this long.
@@ -83,11 +83,12 @@ pub(crate) async fn accept_connection(listener: &TcpListener) -> (TcpStream, Soc
 
 /// Closes `listener` if the node is revoked, so that devices go on to other nodes at once.
 pub(crate) async fn serve_devices(node: Arc<Node>, listener: ClientListener) {
-    let handshakes = Arc::new(Semaphore::new(node.config.admission.max_handshake_count));
+    let max_handshake_count = node.config.admission.max_handshake_count;
+    let queue = Arc::new(HandshakeQueue::new(node.admission.clone(), node.connections.clone(), max_handshake_count));
     let accept_connections = async {
-        while let Ok(permit) = handshakes.clone().acquire_owned().await {
+        while let Ok(permit) = queue.handshakes.clone().acquire_owned().await {
             let incoming = listener.accept_client().await;
-            node.executor.spawn(serve_connection(node.clone(), incoming, permit)).detach();
+            node.executor.spawn(serve_connection(node.clone(), queue.clone(), incoming, permit)).detach();
         }
     };
     tokio::select! {
@@ -98,28 +99,15 @@ pub(crate) async fn serve_devices(node: Arc<Node>, listener: ClientListener) {
     }
 }
 
-/// Each step of the handshake runs under a permit.
+/// Each step of the handshake runs under a permit, the first under `permit`.
 async fn run_handshake(
     node: &Node,
     acceptor: &Acceptor,
-    stream: TcpStream,
+    hello: ClientHello<TcpStream>,
+    permit: Permit,
 ) -> homestate_net::Result<Accepted<TcpStream>> {
-    let mut hello = ClientHello::read(stream).await?;
-    let class = match hello.get_priority() {
-        Priority::Urgent => Class::UrgentHandshake,
-        Priority::Foreground => Class::HandshakeStart,
-        Priority::Background => Class::BackgroundHandshake,
-    };
-    if node.admission.is_handshake_delayed() {
-        hello.acknowledge().await?;
-    }
-    let mut permit = tokio::select! {
-        biased;
-        () = wait_for_disconnect(hello.get_stream()) => return Err(homestate_net::Error::Closed),
-        permit = timeout(MAX_HANDSHAKE_QUEUE_TIME, node.admission.acquire_permit(class)) => permit.ok().flatten(),
-    };
-    let mut handshake = pin!(acceptor.answer_hello(hello));
-    while permit.is_some() {
+    let (mut handshake, mut permit) = (pin!(acceptor.answer_hello(hello)), Some(permit));
+    loop {
         if let Poll::Ready(result) = futures::poll!(&mut handshake) {
             return result;
         }
@@ -128,7 +116,6 @@ async fn run_handshake(
         futures::pending!();
         permit = node.admission.acquire_permit(Class::HandshakeEnd).await;
     }
-    Err(io::Error::other("the handshake was shed from its queue").into())
 }
 
 /// Resolves if the client closes `stream` before it sends anything further.
@@ -138,19 +125,32 @@ async fn wait_for_disconnect(stream: &TcpStream) {
     }
 }
 
-async fn serve_connection(node: Arc<Node>, incoming: Incoming, permit: OwnedSemaphorePermit) {
+async fn serve_connection(
+    node: Arc<Node>,
+    queue: Arc<HandshakeQueue>,
+    incoming: Incoming,
+    permit: OwnedSemaphorePermit,
+) {
     let Some((stream, client)) = incoming.identify_client().await else { return };
-    let trust = node.trust.get_device_trust();
-    let accepted = match timeout(HANDSHAKE_TIMEOUT, run_handshake(&node, &trust.acceptor, stream)).await {
-        Ok(Ok(accepted)) => accepted,
-        failure => {
-            match failure.map(Result::err) {
-                Ok(Some(error @ homestate_net::Error::VersionMismatch { .. })) => {
+    let handshake = async {
+        let mut hello = timeout(HANDSHAKE_TIMEOUT, ClientHello::read(stream)).await.map_err(io::Error::from)??;
+        let turn = queue.wait_for_turn(&mut hello, permit, wait_for_disconnect).await;
+        let (step_permit, permit) = turn.ok_or_else(|| io::Error::other("the handshake has left its queue"))?;
+        let trust = node.trust.get_device_trust();
+        // Boxed, so that a waiter does not hold its state.
+        let handshake = Box::pin(timeout(HANDSHAKE_TIMEOUT, run_handshake(&node, &trust.acceptor, hello, step_permit)));
+        Ok((handshake.await.map_err(io::Error::from)??, trust.issuer_number, permit))
+    };
+    let (accepted, issuer_number, permit) = match handshake.await {
+        Ok(result) => result,
+        Err(error) => {
+            match error {
+                homestate_net::Error::VersionMismatch { .. } => {
                     // Every device that awaits its upgrade keeps reconnecting.
                     static FIRST_MISMATCH: std::sync::Once = std::sync::Once::new();
                     FIRST_MISMATCH.call_once(|| tracing::warn!(%error, "refusing the clients of another release"));
                 }
-                error => tracing::debug!(?error, %client, "handshake failed"),
+                _ => tracing::debug!(?error, %client, "handshake failed"),
             }
             node.metrics.handshake_failures.inc();
             return;
@@ -164,7 +164,7 @@ async fn serve_connection(node: Arc<Node>, incoming: Incoming, permit: OwnedSema
             match node.connections.admit_connection(permit) {
                 Ok(slot) => {
                     let connection =
-                        Connection::from_device(&node, accepted.stream, trust.issuer_number, identity.clone(), slot);
+                        Connection::from_device(&node, accepted.stream, issuer_number, identity.clone(), slot);
                     forward::route_session(node, identity, connection).await;
                 }
                 // A refused connection keeps its permit, which bounds the descriptors of those that are closing.

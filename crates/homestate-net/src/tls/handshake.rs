@@ -16,6 +16,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use super::{
     TlsStream,
     cipher::parse_record_length,
+    hello::split_answer,
     session::{KeySchedule, Session},
 };
 
@@ -69,6 +70,9 @@ impl Handshake {
     ) -> crate::Result<()> {
         loop {
             let result = self.process_input();
+            if matches!(self.connection, Connection::Server(_)) {
+                split_answer(&mut self.output, sent_bytes);
+            }
             self.output.advance(std::mem::take(&mut sent_bytes).min(self.output.len()));
             if result.is_ok() && !self.connection.is_handshaking() {
                 return Ok(());

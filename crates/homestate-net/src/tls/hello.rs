@@ -1,12 +1,25 @@
 //! A client's first message. Reading it takes no cryptography, so a node can queue handshakes by what they offer.
 
-use rustls::ContentType;
+use std::time::Duration;
+
+use bytes::BytesMut;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
+use super::cipher::HEADER_BYTES;
 use crate::{Error, Priority, Protocol, Result};
 
 /// Enough for a hello with a session ticket.
 const READ_BYTES: usize = 1536;
+/// The start of every `ServerHello`, if its first two bytes each have a record of their own, as RFC 8446 section 5.1
+/// allows. They are the message's type and the high byte of its length.
+const ANSWER_PREFIX: [u8; 15] = [22, 3, 3, 0, 1, 2, 22, 3, 3, 0, 1, 0, 22, 3, 3];
+/// The start of a handshake record's header, which does not depend on the record's length.
+const HEADER_PREFIX_BYTES: usize = 3;
+
+/// A node that queues a handshake calls [`ClientHello::acknowledge`] this often.
+pub const ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_secs(4);
+/// A node sheds a handshake that it has queued for this long.
+pub const MAX_QUEUE_TIME: Duration = ACKNOWLEDGEMENT_INTERVAL.saturating_mul(ANSWER_PREFIX.len() as u32);
 
 pub struct ClientHello<S> {
     pub(super) stream: S,
@@ -47,19 +60,24 @@ impl<S: AsyncRead + AsyncWrite + Unpin> ClientHello<S> {
         &self.stream
     }
 
-    /// Sends the first byte of the answer, which is always the same, so that the client can tell a
-    /// busy server from a silent one. Call it at most once.
+    /// Returns the memory that the message occupies.
+    pub fn get_buffered_bytes(&self) -> usize {
+        self.input.capacity() + self.alpn_names.iter().map(|name| size_of_val(name) + name.len()).sum::<usize>()
+    }
+
+    /// Sends the next byte of the answer, whose start is always the same, so that the client can tell a busy server from
+    /// a silent one. It sends nothing once that start is used up, which takes [`MAX_QUEUE_TIME`].
     pub async fn acknowledge(&mut self) -> Result<()> {
         // The answer to an unknown protocol is an alert, which starts with another byte.
-        if self.offers_protocol(Protocol::Sync) {
-            self.stream.write_u8(ContentType::Handshake.into()).await?;
-            self.sent_bytes = 1;
+        if let Some(byte) = ANSWER_PREFIX.get(self.sent_bytes).filter(|_| self.offers_protocol(Protocol::Sync)) {
+            self.stream.write_u8(*byte).await?;
+            self.sent_bytes += 1;
         }
         Ok(())
     }
 
     /// Reports whether the client offers the version of `protocol` that this release speaks.
-    pub(super) fn offers_protocol(&self, protocol: Protocol) -> bool {
+    pub fn offers_protocol(&self, protocol: Protocol) -> bool {
         let mut versions = self.alpn_names.iter().filter_map(|name| protocol.parse_version(name));
         versions.any(|version| version == protocol.get_version())
     }
@@ -69,6 +87,17 @@ impl<S: AsyncRead + AsyncWrite + Unpin> ClientHello<S> {
         let name = self.alpn_names.first()?;
         Protocol::ALL.into_iter().find_map(|protocol| Some((protocol, protocol.parse_version(name)?)))
     }
+}
+
+/// Splits the first record of `answer`, so that `answer` starts with `sent_bytes` of [`ANSWER_PREFIX`]. An alert stays as it is.
+pub(super) fn split_answer(answer: &mut BytesMut, sent_bytes: usize) {
+    let record_count = sent_bytes.saturating_sub(HEADER_PREFIX_BYTES).div_ceil(HEADER_BYTES + 1);
+    if record_count == 0 || !answer.starts_with(&ANSWER_PREFIX[..HEADER_PREFIX_BYTES]) {
+        return;
+    }
+    let remaining_bytes = u16::from_be_bytes([answer[3], answer[4]]) - record_count as u16;
+    let prefix = &ANSWER_PREFIX[..record_count * (HEADER_BYTES + 1) + HEADER_PREFIX_BYTES];
+    *answer = [prefix, &remaining_bytes.to_be_bytes(), &answer[HEADER_BYTES + record_count..]].concat()[..].into();
 }
 
 /// An error, and the alert record that reports it.

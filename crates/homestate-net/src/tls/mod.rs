@@ -27,7 +27,7 @@ use rustls::{
 pub use self::{
     acceptor::{Accepted, Acceptor},
     connector::{Connected, Connector, StartedHandshake},
-    hello::ClientHello,
+    hello::{ACKNOWLEDGEMENT_INTERVAL, ClientHello, MAX_QUEUE_TIME},
     stream::TlsStream,
 };
 use crate::{

@@ -406,6 +406,19 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_device_stays_in_the_queue_of_a_node_that_keeps_sending_bytes() {
+        let (connections, mut receiver) = mpsc::unbounded_channel();
+        let _device = start_device(Arc::new(StallingDialer { answer: &[], connections }), &["node:1", "node:2"]);
+        let (start_time, stream) = receiver.recv().await.unwrap();
+        let mut hello = ClientHello::read(stream).await.unwrap();
+        for _ in 0..10 {
+            hello.acknowledge().await.unwrap();
+            sleep(homestate_net::ACKNOWLEDGEMENT_INTERVAL).await;
+        }
+        assert_eq!((receiver.recv().await.unwrap().0 - start_time).as_secs(), 9 * 4 + 5);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_dial_is_urgent_only_soon_after_an_idle_device_gets_work() {
         let (connections, mut receiver) = mpsc::unbounded_channel();
         let (device, _directory) = start_device(Arc::new(StallingDialer { answer: &[], connections }), &["node:1"]);

@@ -1,9 +1,6 @@
 //! Opening a connection to one node, or to the first of several that answers.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering::Relaxed},
-};
+use std::sync::Arc;
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use homestate_net::{Connector, Credentials, Priority, Protocol};
@@ -13,9 +10,10 @@ use tokio_util::io::InspectReader;
 
 use super::{
     Context,
+    handshake_progress::HandshakeProgress,
     link::Link,
     route::DialPlan,
-    transport::{run_dial, run_handshake, translate_error},
+    transport::{STEP_TIMEOUT, build_timeout_error, run_dial, translate_error},
 };
 use crate::{BoxedStream, Error, Exchange};
 
@@ -49,14 +47,14 @@ impl Context {
     }
 }
 
-/// Sets `has_answered` at the node's first byte. With `uses_fast_open` the `ClientHello` may travel in the TCP SYN.
+/// Records the node's bytes in `progress`. With `uses_fast_open` the `ClientHello` may travel in the TCP SYN.
 pub(super) async fn connect_node(
     context: Arc<Context>,
     address: String,
     exchange: Exchange,
     priority: Priority,
     uses_fast_open: bool,
-    has_answered: Arc<AtomicBool>,
+    progress: HandshakeProgress,
 ) -> Result<Link, Failure> {
     let convert_error = |error| translate_error(&address, error);
     let connector = context.get_connector().map_err(convert_error)?.with_priority(priority).with_server_name(&address);
@@ -73,8 +71,8 @@ pub(super) async fn connect_node(
     let dial_time = start.elapsed();
     context.routing.lock().route.record_dial(dial_time);
     let handshake = async {
-        let has_answered = has_answered.clone();
-        let record_input = move |input: &[u8]| _ = has_answered.fetch_or(!input.is_empty(), Relaxed);
+        let progress = progress.clone();
+        let record_input = move |input: &[u8]| progress.record_input(input);
         let stream: BoxedStream = Box::new(InspectReader::new(stream, record_input));
         let connected = match started {
             Some(started) => connector.finish_handshake(started, stream).await,
@@ -82,24 +80,26 @@ pub(super) async fn connect_node(
         };
         connected.map(|connected| connected.stream)
     };
-    let mut is_shed = false;
-    let result = run_handshake(&address, handshake.inspect(|result| is_shed = result.is_err()).boxed()).await;
-    let stream = result.map_err(|error| Failure {
-        shed_count: u32::from(is_shed && error.is_transient()),
-        has_answered: has_answered.load(Relaxed),
+    // Boxed, so that its state does not stay in the task of an idle connection.
+    let result = progress.run_until_silent(handshake.boxed()).await;
+    let result = result.ok_or_else(|| build_timeout_error(&address, "the TLS handshake", STEP_TIMEOUT))?;
+    let stream = result.map_err(convert_error).map_err(|error| Failure {
+        shed_count: u32::from(error.is_transient()),
+        has_answered: progress.has_answered(),
         error,
     })?;
     // The answer to a `ClientHello` in the SYN has travelled during the dial.
-    let tls_time = (start.elapsed() - dial_time).max(syn_round_trip.unwrap_or_default());
+    let tls_time = progress.get_answer_delay(start + dial_time).max(syn_round_trip.unwrap_or_default());
     let round_trip = context.routing.lock().route.record_handshake(dial_time, tls_time);
     Ok(Link::new(&context, &address, stream, exchange, round_trip))
 }
 
 /// Waits until the next attempt of `plan` is due. The delay may grow meanwhile.
-async fn wait_for_hedge(context: &Context, plan: &DialPlan, has_answered: &AtomicBool) {
-    let start = Instant::now();
+async fn wait_for_hedge(context: &Context, plan: &DialPlan, progress: &HandshakeProgress) {
+    let attempt_time = Instant::now();
     loop {
-        let delay = plan.get_hedge_delay(&context.routing.lock().route, has_answered.load(Relaxed));
+        let start = progress.get_silence_start(attempt_time);
+        let delay = plan.get_hedge_delay(&context.routing.lock().route, progress.has_answered());
         match delay {
             Some(delay) if start.elapsed() >= delay => return,
             Some(delay) => sleep_until(start + delay).await,
@@ -113,17 +113,16 @@ pub(super) async fn connect_any_node(context: &Arc<Context>, priority: Priority)
     let (mut plan, mut attempts) = (DialPlan::new(context.list_addresses(), priority), FuturesUnordered::new());
     let mut last_error = Error::from_invalid_input("the device knows no node address");
     loop {
-        let has_answered = Arc::<AtomicBool>::default();
+        let progress = HandshakeProgress::default();
         if let Some(address) = plan.start_attempt() {
             let (uses_fast_open, exchange) = (context.routing.lock().route.begin_dial(&plan), Exchange::for_cloud());
             attempts.push(
-                connect_node(context.clone(), address, exchange, priority, uses_fast_open, has_answered.clone())
-                    .boxed(),
+                connect_node(context.clone(), address, exchange, priority, uses_fast_open, progress.clone()).boxed(),
             );
         }
         let result = tokio::select! {
             result = attempts.next() => result,
-            () = wait_for_hedge(context, &plan, &has_answered) => continue,
+            () = wait_for_hedge(context, &plan, &progress) => continue,
         };
         match result {
             Some(Ok(link)) => {

@@ -16,6 +16,7 @@ mod connection;
 mod demand;
 mod discovery;
 mod enrollment;
+mod handshake_progress;
 mod inbox;
 mod link;
 #[allow(missing_docs, reason = "only the simulator uses it")]
@@ -66,6 +67,7 @@ pub mod connection_policy {
         addresses::AddressBook,
         backoff::{Backoff, SessionResult},
         connection::{Connection, Input},
+        handshake_progress::HandshakeProgress,
         liveness::{IdleMode, Liveness, TimeoutAction},
         priority::URGENT_DURATION,
         route::{DialPlan, Route},

@@ -12,7 +12,7 @@ const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(100);
 /// Added to three round trips, it is how long a handshake may take before the next node is tried.
 const HEDGE_DELAY: Duration = Duration::from_millis(150);
 const BACKGROUND_HEDGE_DELAY: Duration = Duration::from_secs(2);
-/// For a node that has started its answer. It is busy, and another node would only relay the session to it.
+/// Since the last byte of a node that has started its answer. It is busy, and another node would only relay the session to it.
 const BUSY_HEDGE_DELAY: Duration = Duration::from_secs(5);
 /// One shed handshake may be a node that has just stopped. This many mean overload.
 pub(super) const OVERLOAD_SHED_COUNT: u32 = 2;
@@ -164,7 +164,8 @@ impl DialPlan {
     }
 
     /// Returns the time from the last call of [`Self::start_attempt`] to the next, or `None` if no address is left.
-    /// It grows if a dial shows a longer round trip, or if the last attempt's node `has_answered` with a byte.
+    /// It grows if a dial shows a longer round trip, or if the last attempt's node `has_answered` with a byte, and
+    /// then counts from the last byte.
     pub fn get_hedge_delay(&self, route: &Route, has_answered: bool) -> Option<Duration> {
         let base_delay = if self.priority == Priority::Background { BACKGROUND_HEDGE_DELAY } else { HEDGE_DELAY };
         // One silent node is likely a failure, and several are likely an overload.

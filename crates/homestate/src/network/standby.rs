@@ -129,7 +129,7 @@ fn list_hedge_addresses(context: &Context, active_address: &str) -> Vec<String> 
 /// was queued for that lock first would block it forever, so each runs as its own task.
 fn spawn_attempt(context: &Arc<Context>, address: String, priority: Priority) -> BoxFuture<'static, Result<Link>> {
     let connect =
-        connect_node(context.clone(), address, Exchange::for_standby_cloud(), priority, false, Arc::default());
+        connect_node(context.clone(), address, Exchange::for_standby_cloud(), priority, false, Default::default());
     let attempt = async move {
         let mut link = connect.await.map_err(|failure| failure.error)?;
         link.wait_for_welcome().await?;

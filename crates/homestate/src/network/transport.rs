@@ -8,7 +8,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use crate::{Error, Result};
 
 /// Bounds the TLS handshake, and by default the dial before it.
-const STEP_TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const STEP_TIMEOUT: Duration = Duration::from_secs(10);
 pub(super) const CLOUD_ADVICE: &str = "check the network, or use `homestate cloud set` if the cloud has moved";
 
 /// A reliable, ordered connection, over which the library runs TLS.
@@ -74,9 +74,12 @@ async fn run_step<T>(
     timeout: Duration,
     step: impl Future<Output = homestate_net::Result<T>>,
 ) -> Result<T> {
-    let build_error =
-        |_| Error::Connection { address: address.to_owned(), cause: format!("{name} timed out after {timeout:?}") };
-    tokio::time::timeout(timeout, step).await.map_err(build_error)?.map_err(|error| translate_error(address, error))
+    let result = tokio::time::timeout(timeout, step).await.map_err(|_| build_timeout_error(address, name, timeout))?;
+    result.map_err(|error| translate_error(address, error))
+}
+
+pub(super) fn build_timeout_error(address: &str, step_name: &str, timeout: Duration) -> Error {
+    Error::Connection { address: address.to_owned(), cause: format!("{step_name} timed out after {timeout:?}") }
 }
 
 /// Returns the cause of a failed connection to the cloud, with what the user can do about it.

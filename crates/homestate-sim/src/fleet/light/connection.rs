@@ -3,10 +3,7 @@
 //! its welcome.
 
 use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -14,7 +11,8 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use homestate::{
     ConnectionPhase, Error, Options, Result, SystemRandom,
     connection_policy::{
-        Backoff, DialPlan, IdleMode, Liveness, Priority, SessionResult, TimeoutAction, URGENT_DURATION,
+        Backoff, DialPlan, HandshakeProgress, IdleMode, Liveness, Priority, SessionResult, TimeoutAction,
+        URGENT_DURATION,
     },
 };
 use homestate_core::{
@@ -31,8 +29,6 @@ use tokio_util::io::InspectReader;
 use super::{LightDevice, LightHousehold, replica::LightReplica};
 use crate::fleet::{link::LinkStream, measure::ConnectionLog};
 
-/// For TCP and TLS together.
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The interval of the pings of a device in the background.
 const BACKGROUND_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(25 * 60);
 const MAX_HEDGE_COUNT: usize = 2;
@@ -154,13 +150,13 @@ impl LightHousehold {
         let _ = timeout(delay, self.wait_for_pending_work(device)).await;
     }
 
-    /// Sets `has_answered` at the node's first byte.
+    /// Records the node's bytes in `progress`.
     async fn connect_node(
         &self,
         device: &LightDevice,
         address: String,
         priority: Priority,
-        has_answered: Arc<AtomicBool>,
+        progress: HandshakeProgress,
     ) -> Result<Connection, (Error, DialFailure)> {
         let priority = if self.has_urgent_action(device) { Priority::Urgent } else { priority };
         let start_time = Instant::now();
@@ -170,21 +166,22 @@ impl LightHousehold {
             .map_err(|error| (build_error(&address, error), DialFailure::Unreachable))?;
         let dial_time = start_time.elapsed();
         device.route.lock().record_dial(dial_time);
-        let flag = has_answered.clone();
-        let record_input: InputRecorder = Box::new(move |input| _ = flag.fetch_or(!input.is_empty(), Relaxed));
+        let recorder = progress.clone();
+        let record_input: InputRecorder = Box::new(move |input| recorder.record_input(input));
         let handshake = async {
             let connector = Connector::for_node(&device.credentials, Protocol::Sync)?.with_priority(priority);
             connector.connect(InspectReader::new(stream, record_input)).await
         };
-        let stream = match timeout(HANDSHAKE_TIMEOUT, handshake).await {
-            Ok(Ok(connected)) => connected.stream,
-            Ok(Err(error)) if has_answered.load(Relaxed) => {
+        let stream = match progress.run_until_silent(Box::pin(handshake)).await {
+            Some(Ok(connected)) => connected.stream,
+            Some(Err(error)) if progress.has_answered() => {
                 return Err((build_error(&address, error), DialFailure::Busy));
             }
-            Ok(Err(error)) => return Err((build_error(&address, error), DialFailure::Shed)),
-            Err(error) => return Err((build_error(&address, error), DialFailure::Unreachable)),
+            Some(Err(error)) => return Err((build_error(&address, error), DialFailure::Shed)),
+            None => return Err((build_error(&address, "the TLS handshake timed out"), DialFailure::Unreachable)),
         };
-        let round_trip = device.route.lock().record_handshake(dial_time, start_time.elapsed() - dial_time);
+        let round_trip =
+            device.route.lock().record_handshake(dial_time, progress.get_answer_delay(start_time + dial_time));
         if let Some(timeline) = self.context.timeline.get() {
             let instants = [start_time, start_time + dial_time, Instant::now()];
             self.state.lock().logs[device.index].connections.push(ConnectionLog {
@@ -222,12 +219,13 @@ impl LightHousehold {
         let mut plan = DialPlan::new(device.route.lock().list_addresses(self.plan.index + device.index), priority);
         let (mut attempts, mut last_error) = (FuturesUnordered::new(), build_error("", "no node has an address"));
         loop {
-            let (has_answered, start_time) = (Arc::<AtomicBool>::default(), Instant::now());
+            let (progress, attempt_time) = (HandshakeProgress::default(), Instant::now());
             attempts.extend(
-                plan.start_attempt().map(|address| self.connect_node(device, address, priority, has_answered.clone())),
+                plan.start_attempt().map(|address| self.connect_node(device, address, priority, progress.clone())),
             );
             let hedge = async {
-                while let Some(delay) = { plan.get_hedge_delay(&device.route.lock(), has_answered.load(Relaxed)) } {
+                while let Some(delay) = { plan.get_hedge_delay(&device.route.lock(), progress.has_answered()) } {
+                    let start_time = progress.get_silence_start(attempt_time);
                     if start_time.elapsed() >= delay {
                         return;
                     }
@@ -370,7 +368,12 @@ impl<'a> SessionDriver<'a> {
         addresses.sort_by_key(|address| (address == active_address, self.leader_hint.as_ref() == Some(address)));
         let is_idle = self.is_idle();
         let priority = if is_idle { Priority::Background } else { self.liveness.priority };
-        household.connect_node(device, addresses.swap_remove(hedge_count % addresses.len()), priority, Arc::default())
+        household.connect_node(
+            device,
+            addresses.swap_remove(hedge_count % addresses.len()),
+            priority,
+            HandshakeProgress::default(),
+        )
     }
 
     fn replace_connection(&mut self, connection: &mut Connection, replacement: Connection) {

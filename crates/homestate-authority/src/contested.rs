@@ -44,12 +44,16 @@ impl Evaluator<'_> {
         let (overlay, watches) = (&mut self.overlay, &mut self.household.watches);
         let now_ms = overlay.now_ms;
         let (user_keys, mut oldest_read) = (SelectorSet::for_user_keys(), u64::MAX);
+        // Most households have no watch, and their uploads are not scanned.
+        if !overlay.has_writes(&user_keys) || !watches.refresh(overlay, now_ms)? {
+            return Ok(());
+        }
         overlay.visit_headers(&user_keys, |header| {
             if !header.is_purge() {
                 oldest_read = oldest_read.min(header.read_position);
             }
         });
-        if oldest_read == u64::MAX || !watches.refresh(overlay, now_ms)? {
+        if oldest_read == u64::MAX {
             return Ok(());
         }
         let contested = watches.take_contested(overlay, oldest_read, now_ms, |overlay, selectors, visit| {

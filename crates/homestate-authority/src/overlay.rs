@@ -162,6 +162,14 @@ impl<'a> Overlay<'a> {
         writes.for_each(|write| visit(&write.get_header(self.now_ms)));
     }
 
+    /// Reports whether [`Self::visit_headers`] would visit any.
+    pub fn has_writes(&self, selectors: &SelectorSet<'_>) -> bool {
+        let has_match = |Record { batch, .. }: &Record| {
+            find_entries(&batch.versions, &batch.keys, |key| selectors.matches(key)).next().is_some()
+        };
+        self.records.iter().any(has_match) || self.writes.iter().any(|write| selectors.matches(write.key.as_bytes()))
+    }
+
     /// Returns at least the size of the keys and values of this round's writes, as a quota counts them.
     pub fn count_raw_bytes(&self) -> u64 {
         let batches = self.records.iter().map(|record| count_raw_bytes(&record.batch));

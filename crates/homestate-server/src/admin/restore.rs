@@ -268,8 +268,10 @@ pub async fn restore_shard(
                 node.check_household_id(household).and(node.check_serving(shard))?;
                 let is_archive = is_archive_location(&get_cluster_archive(&node), &repository.read_register().await?);
                 let kind = if is_archive { SourceKind::Archive } else { SourceKind::Passive };
-                let report =
+                let gap = find_namesake_gap(&node, &repository, household, plan.allow_gaps).await?;
+                let mut report =
                     homestate_backup::restore_household(&repository, &target, household, kind, options).await?;
+                report.gaps.extend(gap.filter(|_| report.gaps.is_empty()));
                 record_losses(&node, shard, Some(household), &report).await.map(|()| report)?
             }
             (None, setting) if setting.is_some() || plan.is_passive && !is_restored_by_drill(&node, shard) => {
@@ -391,4 +393,25 @@ pub async fn complete_restore(
         clear_awaited_restore(&node).await?;
     }
     Ok(Json(Done {}))
+}
+
+/// A shard that was never restored has no household of another cluster's location. So if it has deleted `household`, it has
+/// created that id again, and `repository` lacks all of that log although it may show an earlier deletion.
+async fn find_namesake_gap(
+    node: &Node,
+    repository: &Repository,
+    household: HouseholdId,
+    allows_gaps: bool,
+) -> NodeResult<Option<String>> {
+    if !node.storage.is_deleted(household) || node.storage.get_shard_status(household.shard).highest_generation.0 > 0 {
+        return Ok(None);
+    }
+    let (cluster_id, owner) = (get_cluster_id(node).await?, repository.read_owner().await?.1);
+    if owner.is_none_or(|owner| owner == cluster_id) || repository.is_former_owner(cluster_id).await? {
+        return Ok(None);
+    }
+    let gap = format!(
+        "the location may lack the last changes of household {household}, which this cluster has created again"
+    );
+    if allows_gaps { Ok(Some(gap)) } else { Err(homestate_backup::BackupError::OutdatedBackup(gap).into()) }
 }

@@ -124,6 +124,27 @@ async fn restore_refuses_the_directory_of_another_cluster() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn deleted_namesake_is_a_gap_in_the_location_of_a_cluster_that_was_never_restored() {
+    let (mut cluster, location) = (start_single_shard().await, Location::create());
+    let [reused, unused] = [cluster.create_household().await, cluster.create_household().await];
+    location.back_up(&cluster).await;
+    let build_deletion = |household| format!("household delete --household {household} --yes");
+    for household in [reused, unused] {
+        expect_success(&build_deletion(household), cluster.get_path()).await;
+    }
+    erase_cluster(&mut cluster).await;
+    expect_success("cluster bootstrap --without-restore", cluster.get_path()).await;
+    let (path, body) = (format!("/v1/admin/households/{reused}"), serde_json::json!({"name": "test"}));
+    cluster.admin.call::<serde_json::Value>(homestate_server::admin::Method::PUT, &path, &body).await.unwrap();
+    put_rule(&cluster, 1, reused, "later").await;
+    expect_success(&build_deletion(reused), cluster.get_path()).await;
+    let build_restore = |household| format!("cluster restore --household {household} {}", location.option);
+    expect_refusal(&build_restore(reused), cluster.get_path(), "may lack the last changes").await;
+    expect_success(&build_restore(unused), cluster.get_path()).await;
+    expect_success(&format!("{} --allow-gaps", build_restore(reused)), cluster.get_path()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn cluster_with_its_own_archive_claims_no_other() {
     let (mut cluster, [original, unrelated]) = (start_single_shard().await, [(); 2].map(|()| Location::create()));
     cluster.create_household().await;

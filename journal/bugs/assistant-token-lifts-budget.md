@@ -8,8 +8,7 @@
 
 **Fix:** Every change of a budget and every refund need them while the policy has an approval rule. The commands have them.
 
-**Siblings:** A report with a lower `charged` also frees money. It stays open to `http-token`, because it is the assistant's
-ordinary work and is made offline.
+**Siblings:** A report with a lower `charged` also frees money. See [its fix](assistant-token-lowers-charge.md).
 
 **Test:** `only_the_approval_token_approves_or_drops_the_rule`.
 

@@ -99,6 +99,11 @@ impl LocalBackend {
         if overwrite { self.get_caller().with_overwrite().into() } else { self.get_caller() }
     }
 
+    /// As [`Self::get_writer`], for a report.
+    pub(crate) fn get_reporter(&self, overwrite: bool) -> Arc<Caller> {
+        self.get_writer(overwrite).with_approver_rights(self.has_approver_rights).into()
+    }
+
     pub fn get_device(&self) -> &Device {
         &self.device
     }

@@ -160,7 +160,7 @@ pub struct ReportOutcome {
 impl ExecuteOnDevice for ReportOutcome {
     async fn execute(self, backend: &LocalBackend) -> Result<ActionStatus> {
         let Self { request_id, report, overwrite } = self;
-        let caller = Some(backend.get_writer(overwrite));
+        let caller = Some(backend.get_reporter(overwrite));
         Ok(match backend.require_cloud() {
             Ok(device) => device.sync_and_report_outcome(caller, &request_id, report, OPTIONAL_SYNC_TIMEOUT).await?,
             Err(_) => block_in_place(|| backend.get_device().report_outcome_as(caller, &request_id, report))?,

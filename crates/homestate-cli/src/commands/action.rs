@@ -172,7 +172,8 @@ pub async fn run_command(command: ActionCommand, directory: &DirectoryArgs, is_j
         }
         ActionCommand::Report { name, outcome, charged, result } => {
             let result = result.map(|text| parse_json(text.as_bytes())).transpose().context("--result is not JSON")?;
-            let (target, report) = (open_target()?, Report { outcome, charged, result, writes: Vec::new() });
+            let (target, report) =
+                (Target::open_as_approver(directory)?, Report { outcome, charged, result, writes: Vec::new() });
             target.call(ReportOutcome { request_id: name.resolve(&target).await?, report, overwrite: false }).await?
         }
         ActionCommand::Refund { name, refund_id, amount } => {

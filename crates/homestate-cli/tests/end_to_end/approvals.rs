@@ -84,9 +84,12 @@ fn only_the_approval_token_approves_or_drops_the_rule() {
     let approver = HttpClient::new(assistant.base_url.clone(), token);
     assert_eq!(approver.post("action/approve", json!({ "request_id": "http" }))["state"], "committed");
     wait_until("the daemon has run the effect", || fixture.read_effects() == ["http"]);
+    let get_outcome = || assistant.post("action/status", json!({ "request_id": "http" }))["outcome"].take();
+    wait_until("the effect has succeeded", || get_outcome() == "succeeded");
     let budget = json!({ "name": "weekly", "limit": 200_000, "currency": "EUR", "period": "week" });
     for (operation, body) in [
         ("budget/set", budget),
+        ("action/report", json!({ "request_id": "http", "report": { "outcome": "succeeded", "charged": 8999 } })),
         ("budget/split", json!({ "name": "weekly", "shares": {} })),
         ("budget/revoke", json!({ "name": "weekly", "device": teenager_id })),
         ("action/refund", json!({ "request_id": "http", "refund_id": "a", "amount": 1 })),
@@ -95,7 +98,7 @@ fn only_the_approval_token_approves_or_drops_the_rule() {
         approver.post(operation, body);
     }
     parent.call(&["budget", "set", "weekly", "--limit=100000", "--currency=EUR", "--period=week"]);
-    assert_eq!(parent.call(&["action", "refund", "http", "--refund-id=b", "--amount=1"])["charged"], 8998);
+    assert_eq!(parent.call(&["action", "refund", "http", "--refund-id=b", "--amount=1"])["charged"], 8997);
     parent.run(&["action", "deny", "mcp"]).expect_json(4);
     parent.run(&["action", "approve", "service", "--device=cloud"]).expect_json(0);
     assert_eq!(service.post("action/status", json!({ "request_id": "service" }))["state"], "committed");

@@ -150,6 +150,7 @@ impl Store {
             if report.outcome.is_void() && decided.as_ref().is_none_or(|(id, _)| id.device == step.principal.device) {
                 self.check_handler_ended(step, decided.as_ref().map_or(request_id, |(id, _)| &id.request_id))?;
             }
+            decided.iter().try_for_each(|(_, record)| check_reported_charge(step, record, report))?;
             check_report_quota(step.transaction, report)?;
             let prepared = match prepared {
                 Some((mut prepared, predecessors)) => {
@@ -362,4 +363,22 @@ pub(super) fn read_status(step: &mut Step<'_, '_>, entries: &[Entry], request_id
         return read_lost_status(step, &id, "");
     }
     Ok(contract::get_action_status(step.transaction, request_id, id.device)?)
+}
+
+/// A lower charge for an effect that has succeeded, or has yet to, is a refund. Only the budget bounds the spends below an
+/// approval's threshold. An action without an executor, or with the outcome `unknown`, needs its caller's report.
+fn check_reported_charge(step: &mut Step<'_, '_>, record: &contract::ActionRecord, report: &Report) -> Result<()> {
+    let is_lowered = |commit: &contract::Commit| {
+        commit.executor != contract::Executor::None
+            && commit.outcome != Some(contract::Outcome::Unknown)
+            && report.charged.zip(commit.get_net_charge()).is_some_and(|(reported, charged)| reported < charged)
+    };
+    if !step.transaction.get_caller().has_approver_rights
+        && record.get_commit().is_some_and(is_lowered)
+        && contract::get_policy(step.transaction)?.kinds.values().any(|kind| kind.approval.is_some())
+    {
+        let purpose = "lower the charge of an executor's effect while the policy has an approval rule";
+        return Err(homestate_core::request::build_approver_rights_error(purpose).into());
+    }
+    Ok(())
 }

@@ -40,6 +40,7 @@ pub struct Caller {
     identity: Identity,
     options: BasisOptions,
     capacity: usize,
+    pub(crate) has_approver_rights: bool,
     reads: Arc<Mutex<ReadTable>>,
     writes: Arc<Mutex<OwnWrites>>,
 }
@@ -98,7 +99,7 @@ impl VersionRange {
 impl Caller {
     fn from_identity(identity: Identity, on_unread: OnUnread, capacity: usize) -> Self {
         let reads = Arc::new(ReadTable::new(capacity).into());
-        Self { identity, options: on_unread.into(), capacity, reads, writes: Arc::default() }
+        Self { identity, options: on_unread.into(), capacity, has_approver_rights: true, reads, writes: Arc::default() }
     }
 
     /// Remembers the reads of at least the last `capacity / 2` keys, and of at most `capacity`. It also remembers the
@@ -159,9 +160,15 @@ impl Caller {
         self.with_options(BasisOptions { session_reads: tokens.into(), ..self.options.clone() })
     }
 
+    /// Returns this caller for a report. Without the rights, and under an approval rule, that cannot lower an executor's charge.
+    #[doc(hidden)]
+    pub fn with_approver_rights(&self, has_approver_rights: bool) -> Self {
+        Self { has_approver_rights, ..self.with_options(self.options.clone()) }
+    }
+
     fn with_options(&self, options: BasisOptions) -> Self {
         let (reads, writes) = (self.reads.clone(), self.writes.clone());
-        Self { identity: self.identity.clone(), options, capacity: self.capacity, reads, writes }
+        Self { identity: self.identity.clone(), options, reads, writes, ..*self }
     }
 
     /// Reports whether it is from [`Self::for_anonymous_clients`].

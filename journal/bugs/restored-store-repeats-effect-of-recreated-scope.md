@@ -8,7 +8,7 @@
 
 **Fix:** A store that may have lost commits also looks up the forms of the other readable scopes and of the deleted shared ones.
 
-**Siblings:** The same request id in another live scope. Still open: a deleted private scope, whose form needs the erased key.
+**Siblings:** The same request id in another live scope. [A deleted private scope](restored-store-forgets-private-request-ids.md).
 
 **Test:** `request_id_of_a_lost_commit_is_taken_in_every_scope`.
 

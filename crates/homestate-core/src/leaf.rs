@@ -74,7 +74,7 @@ impl LeafFilter {
                 ActionId::parse_prefixed_key(kind.get_prefix(), key).is_some_and(|id| id.device == self.device)
             }
             // Their keys are hashes or versions, and only their writers read them.
-            Receipt | Overwrites => author == self.device,
+            Receipt | Overwrites | RequestTag => author == self.device,
             // The gate's version is the cloud's, so the leaf writes its own with each commit, in `restore_decision`. It
             // must hold that version to upload it again after a restore that has lost it.
             IdempotencyKey => author == self.device,

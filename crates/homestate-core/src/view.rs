@@ -125,6 +125,11 @@ pub trait ItemView {
         Ok(None)
     }
 
+    /// Returns a secret that every store of this device has, and no other device. It never changes.
+    fn read_device_secret(&mut self) -> Result<Vec<u8>> {
+        Ok(Vec::new())
+    }
+
     /// Returns what a device keeps outside the log in place of the authority's private item `key`.
     fn read_private_value(&mut self, _key: &str) -> Result<Option<Vec<u8>>> {
         Ok(None)

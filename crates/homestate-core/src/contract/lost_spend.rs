@@ -17,8 +17,6 @@ use crate::{
 
 pub(super) const LOST_SPEND_PREFIX: &str = SystemKey::LostSpend.get_prefix();
 const UNKNOWN_SPENDS_PREFIX: &str = SystemKey::UnknownSpends.get_prefix();
-/// With its counters, a guard of this many entries fits in 256 KiB. The oldest spends make room.
-const MAX_GUARD_ENTRIES: usize = 19_000;
 
 impl system::SystemValue for Charge {}
 
@@ -88,7 +86,7 @@ impl GuardedSpends {
         if self.0.is_empty() {
             return Ok(state.clone());
         }
-        let mut free_count = MAX_GUARD_ENTRIES.saturating_sub(state.commits.len());
+        let mut free_count = GuardState::MAX_ENTRY_COUNT.saturating_sub(state.commits.len());
         let (mut commits, mut spends) = (VecDeque::new(), std::mem::take(&mut self.0));
         for commit in state.commits.iter().rev() {
             if let Some(spend) = spends.remove(commit) {
@@ -237,7 +235,7 @@ mod tests {
             let spend = GuardedSpend { budget_hash: [7; 3], amount, spent: amount };
             let mut spends = GuardedSpends(state.commits.iter().map(|commit| (*commit, spend)).collect());
             let mut stored = spends.attach_to(&state).unwrap();
-            assert_eq!(stored.commits.len(), MAX_GUARD_ENTRIES);
+            assert_eq!(stored.commits.len(), GuardState::MAX_ENTRY_COUNT);
             let decoded = GuardedSpends::detach_from(&mut stored.commits).0;
             assert_eq!((&stored, decoded.len()), (&state, expected_count));
             assert!(state.commits.iter().rev().take(expected_count).all(|commit| decoded[commit] == spend));

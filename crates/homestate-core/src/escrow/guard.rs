@@ -27,7 +27,9 @@ pub struct GuardState {
 }
 
 impl GuardState {
-    /// Refusals do not count against [`MAX_GUARDED_COMMITS`].
+    /// With its counters, a guard of this many entries fits in 256 KiB. The oldest spends and request tags make room.
+    pub const MAX_ENTRY_COUNT: usize = 19_000;
+    /// Refusals and request tags do not count against [`MAX_GUARDED_COMMITS`].
     pub const MAX_REFUSALS: usize = 5_000;
     /// Requests to the gate and their cancellations may exceed [`MAX_GUARDED_COMMITS`] by this many entries.
     pub const RESERVED_REQUEST_COUNT: usize = 4_000;
@@ -78,7 +80,44 @@ impl GuardState {
         });
     }
 
+    /// Drops the oldest request tags while the guard has more than [`Self::MAX_ENTRY_COUNT`] entries.
+    pub fn drop_excess_tags(&mut self) {
+        let mut excess_count = self.commits.len().saturating_sub(Self::MAX_ENTRY_COUNT);
+        if excess_count > 0 {
+            self.commits.retain(|entry| {
+                let is_dropped = excess_count > 0 && entry.is_request_tag();
+                excess_count -= usize::from(is_dropped);
+                !is_dropped
+            });
+        }
+    }
+
+    /// Returns the number of entries that count against [`MAX_GUARDED_COMMITS`].
+    pub fn count_limited_entries(&self) -> usize {
+        self.commits.iter().filter(|entry| entry.get_refusal_reason().is_none() && !entry.is_request_tag()).count()
+    }
+
     pub fn count_refusals(&self) -> usize {
         self.commits.iter().filter(|fingerprint| fingerprint.get_refusal_reason().is_some()).count()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn request_tags_take_no_room_from_commits() {
+        let mut state = GuardState::default();
+        for index in 0..MAX_GUARDED_COMMITS {
+            state.commits.push_back(Fingerprint::for_request_tag((index as u64).to_be_bytes()));
+            state.commits.push_back(Fingerprint::from_hash(&index.to_string(), &[0; 16]));
+        }
+        state.drop_excess_tags();
+        assert_eq!(
+            (state.commits.len(), state.count_limited_entries()),
+            (GuardState::MAX_ENTRY_COUNT, MAX_GUARDED_COMMITS)
+        );
+        assert!(!state.commits[0].is_request_tag() && state.commits[GuardState::MAX_ENTRY_COUNT - 2].is_request_tag());
     }
 }

@@ -28,6 +28,8 @@ const REFUSAL_TAG: [u8; 3] = *b"\xffR\xfe";
 const HOLDER_TAG: [u8; 4] = *b"\xffH\xfe\0";
 /// Takes the place of the content hash in an entry of the guard that has data about the preceding one.
 const ATTACHMENT_TAG: [u8; 4] = *b"\xffS\xfe\xfd";
+/// Takes the place of the content hash in the fingerprint of a [`crate::scope::RequestTag`].
+const REQUEST_TAG_MARKER: [u8; 4] = *b"\xffT\xfe\xfc";
 /// These follow the request id in the hash of an entry that is no commit. No request id has a NUL.
 const CANCELLATION_SUFFIX: &str = "\0";
 const CANCELLATION_REQUEST_SUFFIX: &str = "\0cancel";
@@ -86,6 +88,15 @@ impl Fingerprint {
     /// Stands for a request to the gate, which may decide it after its sender has forgotten it.
     pub fn for_request(submission: &Submission) -> Self {
         Self { request_hash: hash_entry(&submission.request_id, REQUEST_SUFFIX), ..Self::new(submission) }
+    }
+
+    /// Accompanies a commit in a private scope, whose stored request id only the scope's key can compute.
+    pub(crate) fn for_request_tag(request_hash: [u8; 8]) -> Self {
+        Self { request_hash, content_hash: REQUEST_TAG_MARKER }
+    }
+
+    pub(crate) fn is_request_tag(&self) -> bool {
+        self.content_hash == REQUEST_TAG_MARKER
     }
 
     /// `data` has up to 8 bytes.
@@ -225,7 +236,8 @@ pub(crate) fn list_possible_commits<'a>(
     let others = BTreeSet::from_iter(select_records(view, |id, _| id.device == device)?.iter().flat_map(hash_entries));
     let mut commits = Vec::new();
     for &entry in guarded {
-        let may_be_commit = !others.contains(&entry.request_hash) && entry.get_refusal_reason().is_none();
+        let may_be_commit =
+            !others.contains(&entry.request_hash) && entry.get_refusal_reason().is_none() && !entry.is_request_tag();
         commits.extend((may_be_commit && has_lost_fingerprint(view, device, entry)?).then_some(entry));
     }
     Ok(commits)

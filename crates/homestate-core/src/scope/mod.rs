@@ -11,7 +11,7 @@ mod readable;
 mod records;
 mod request_ids;
 
-pub use self::request_ids::RequestIdEntry;
+pub use self::request_ids::{RequestIdEntry, RequestTag};
 pub use self::{
     items::DecodedItem,
     readable::{Scopes, has_stored_form},

@@ -4,15 +4,18 @@
 //! caller's form. No other member receives it: a device has it in local documents, and the authority keeps that of the
 //! submitters without a store in private items. An entry is added at the submission, and for an action from before 0.5.0 or
 //! from before a restore at the deletion of its scope.
+//!
+//! A restore of a store loses its documents, and it may never get the key of a private scope again. So such an action also
+//! has a [`RequestTag`] in the log.
 
-use super::{Scope, ScopeId};
+use super::{Scope, ScopeId, Scopes};
 use crate::{
     DeviceId, Result,
     erasure::{self, DeletedScope},
-    model::{ACTION_PREFIX, ActionId, action::compute_hash},
+    model::{ACTION_PREFIX, ActionId, Fingerprint, action::compute_hash},
     scope_id::NAME_MARKER,
     system::{self, SystemKey},
-    view::ItemView,
+    view::{ItemView, Transaction},
 };
 
 const PAGE_SIZE: usize = 256;
@@ -50,6 +53,54 @@ impl RequestIdEntry {
     }
 }
 
+/// The hash of the caller's form of a request id and of its device's secret, so that no other member can test a guess.
+#[derive(Clone, Copy)]
+pub struct RequestTag([u8; 8]);
+
+impl RequestTag {
+    fn compute(view: &mut dyn ItemView, id: &ActionId) -> Result<Self> {
+        let hash = compute_hash(&("request tag", view.read_device_secret()?, id))?;
+        Ok(Self(std::array::from_fn(|index| hash[index])))
+    }
+
+    /// Returns `None` if the device's `view` cannot read the scope of `stored_id`.
+    pub fn find(view: &mut dyn ItemView, stored_id: &ActionId) -> Result<Option<Self>> {
+        let request_id = Scopes::load(view)?.decode_name(&stored_id.request_id);
+        request_id.map(|request_id| Self::compute(view, &ActionId::new(&request_id, stored_id.device))).transpose()
+    }
+
+    /// Reports whether an action with the stored `request_id` has a tag.
+    pub fn is_required(request_id: &str) -> bool {
+        ScopeId::from_name(request_id).is_some_and(|id| id.is_private())
+    }
+
+    /// Call it in the transaction in which a device holds or commits `stored_id`. Returns the tag, if the action has one.
+    pub fn record(transaction: &mut dyn Transaction, stored_id: &ActionId) -> Result<Option<Self>> {
+        if !Self::is_required(&stored_id.request_id) {
+            return Ok(None);
+        }
+        let tag = Self::find(transaction, stored_id)?;
+        tag.iter().try_for_each(|tag| system::write_value(transaction, &tag.build_key(), stored_id)).map(|()| tag)
+    }
+
+    /// Returns the guard's entry for a commit that has this tag.
+    pub fn get_fingerprint(self) -> Fingerprint {
+        Fingerprint::for_request_tag(self.0)
+    }
+
+    fn build_key(self) -> String {
+        format!("{}{:016x}", SystemKey::RequestTag.get_prefix(), u64::from_be_bytes(self.0))
+    }
+}
+
+fn read_tagged_id(view: &mut dyn ItemView, id: &ActionId) -> Result<Option<ActionId>> {
+    if !view.is_device() || !view.may_have_items(SystemKey::RequestTag.get_prefix())? {
+        return Ok(None);
+    }
+    let key = RequestTag::compute(view, id)?.build_key();
+    system::read_first_value(view, &key)
+}
+
 fn build_key(id: &ActionId) -> Result<String> {
     Ok(format!("{}{:032x}", SystemKey::RequestId.get_prefix(), u128::from_be_bytes(compute_hash(id)?)))
 }
@@ -66,9 +117,16 @@ pub(super) fn find_deleted_id(view: &mut dyn ItemView, id: &ActionId) -> Result<
     if erasure::get_horizon(view)? == 0 {
         return Ok(None);
     }
-    let Some(stored_id) = read_entry(view, &build_key(id)?)? else { return find_unindexed_id(view, id) };
-    let Some(scope_id) = ScopeId::from_name(&stored_id.request_id) else { return Ok(None) };
-    Ok(DeletedScope::load(view, scope_id)?.map(|_| stored_id))
+    let indexed_id = read_entry(view, &build_key(id)?)?;
+    let is_indexed = indexed_id.is_some();
+    for stored_id in indexed_id.into_iter().chain(read_tagged_id(view, id)?) {
+        if let Some(scope_id) = ScopeId::from_name(&stored_id.request_id)
+            && DeletedScope::load(view, scope_id)?.is_some()
+        {
+            return Ok(Some(stored_id));
+        }
+    }
+    if is_indexed { Ok(None) } else { find_unindexed_id(view, id) }
 }
 
 /// The index lacks the actions of a scope that was deleted before 0.5.0. The form of a shared one needs no key.

@@ -223,6 +223,8 @@ declare_system_keys! {
     LostSpend = "lost-spend", Both, Household, First;
     /// The writes of a commit that a restore may have lost.
     ReportedWrites = "reported", Both, Household, First;
+    /// The stored form of a device's request id in a private scope, by a hash that only that device can compute.
+    RequestTag = "request-tag", Device, Household, First;
     /// A private scope's key.
     ScopeKey = "scope-key", Authority, Authority, First;
     /// The stored form of a request id of a named scope, for a submitter without a store.

@@ -301,6 +301,7 @@ impl Holder {
             (self.has_new_debit, self.transfers) = (Some(true), GuardedTransfers::read(transaction, self.document.id)?);
         }
         self.guarded.advance(stored);
+        self.guarded.drop_excess_tags();
         // A restored store must stay behind its guard, so that the next open sees the restore too.
         if !self.is_restored {
             self.document.sequence = self.guarded.sequence;
@@ -384,10 +385,9 @@ impl Holder {
         !self.has_reached_count(MAX_GUARDED_COMMITS + GuardState::RESERVED_REQUEST_COUNT)
     }
 
-    /// Reports whether the guard has at least `limit` entries besides the refusals.
+    /// Reports whether the guard has at least `limit` entries besides the refusals and the request tags.
     fn has_reached_count(&self, limit: usize) -> bool {
-        let count = self.guarded.commits.len();
-        count >= limit && count - self.guarded.count_refusals() >= limit
+        self.guarded.commits.len() >= limit && self.guarded.count_limited_entries() >= limit
     }
 
     /// Fails if the guard has no room for a refusal by the device.
@@ -474,6 +474,11 @@ impl Holder {
         let has_unrecorded_commits =
             self.is_restored || self.related_guards.read_commits(transaction.get_store())?.next().is_some();
         if has_unrecorded_commits || contract::may_have_lost_commits(transaction)? {
+            if let Some(tag) = homestate_core::scope::RequestTag::find(transaction, id)?
+                && self.has_recorded(transaction, id.device, tag.get_fingerprint())?
+            {
+                return Err(id.build_content_error().into());
+            }
             for form in homestate_core::scope::Scopes::list_other_forms(transaction, id)? {
                 if self.find_lost_commit(transaction, &form)?.is_some() {
                     return Err(id.build_content_error().into());

@@ -11,6 +11,7 @@ use homestate_core::{
     },
     escrow,
     item::PreparedWrite,
+    scope::RequestTag,
     view::ItemView,
 };
 
@@ -241,6 +242,7 @@ impl Store {
                     step.watches.acknowledger.mark_submission(step.transaction, &id)?;
                 }
                 predecessors.store(step.transaction, &id)?;
+                RequestTag::record(step.transaction, &id)?;
                 log_submission(step, &submission, expiry_ms)?;
                 let may_precede_backlog = !follows_backlog || action.on_unavailable == OnUnavailable::Refuse;
                 let has_default_executor = action.executor == Executor::Default;
@@ -286,6 +288,9 @@ impl Store {
                 let record =
                     contract::commit_locally(step.transaction, &context, &submission, class, step.now.wall_ms)?;
                 super::declare_overwrites(step.transaction, submission.writes.iter().map(|write| write.key.as_str()))?;
+                let tag =
+                    RequestTag::record(step.transaction, &ActionId::new(&action.request_id, step.principal.device))?;
+                tag.into_iter().for_each(|tag| step.holder.add_commit(tag.get_fingerprint()));
                 step.holder.add_commit(Fingerprint::new(&submission));
                 step.holder.spends.add_spend(Fingerprint::new(&submission), &record)?;
                 step.watches.add_action(step.transaction, &submission, &record, step.now)?;

@@ -6,7 +6,7 @@ use homestate_core::{
     system,
 };
 
-use crate::{Result, StoreTransaction};
+use crate::{Result, StoreTransaction, network::Enrollment};
 
 fn build_document_name(key: &str) -> &str {
     key.trim_start_matches(system::PREFIX)
@@ -14,6 +14,12 @@ fn build_document_name(key: &str) -> &str {
 
 pub(crate) fn read_entry(transaction: &StoreTransaction<'_>, key: &str) -> Result<Option<Vec<u8>>> {
     transaction.read_document(build_document_name(key))
+}
+
+/// Returns the device's private key, which a renewal keeps. A store without an enrollment has no other member.
+pub(crate) fn read_device_secret(transaction: &StoreTransaction<'_>) -> Result<Vec<u8>> {
+    let enrollment: Option<Enrollment> = transaction.read_document(Enrollment::DOCUMENT)?;
+    Ok(postcard::to_stdvec(&enrollment.map(|enrollment| enrollment.credentials.private_key))?)
 }
 
 fn write_entry(transaction: &StoreTransaction<'_>, entry: RequestIdEntry) -> Result<()> {

@@ -480,6 +480,10 @@ impl ItemView for StoreTransaction<'_> {
         Ok(load_items(self, rows)?)
     }
 
+    fn read_device_secret(&mut self) -> core::Result<Vec<u8>> {
+        Ok(crate::scopes::request_ids::read_device_secret(self)?)
+    }
+
     fn read_private_value(&mut self, key: &str) -> core::Result<Option<Vec<u8>>> {
         Ok(crate::scopes::request_ids::read_entry(self, key)?)
     }

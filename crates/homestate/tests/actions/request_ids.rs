@@ -117,3 +117,30 @@ fn request_id_of_a_lost_commit_is_taken_in_every_scope() {
     assert_taken(&world, action);
     assert_committed(&world.submit(LAPTOP, build_scoped_action("other", "timer")));
 }
+
+#[test]
+fn store_that_is_restored_from_before_a_private_scope_keeps_its_request_ids() {
+    for (kind, is_synced) in [("book", true), ("timer", true), ("timer", false)] {
+        let mut world = World::create();
+        let (backup, action) = (world.take_backup(LAPTOP), build_scoped_action("order", kind));
+        create_scope(&mut world, PRIVATE_AUDIENCE);
+        let dependent = Action { depends_on: vec!["order".into()], ..Action::new("pay", "book") };
+        if is_synced {
+            assert_committed(&world.submit_and_sync(LAPTOP, action.clone()));
+            assert_committed(&world.submit_and_sync(LAPTOP, dependent.clone()));
+        } else {
+            assert_committed(&world.submit(LAPTOP, action.clone()));
+        }
+        world.reopen_device(LAPTOP, Some(&backup));
+        create_scope(&mut world, PRIVATE_AUDIENCE);
+        for action in [Action { scope: None, ..action.clone() }, action] {
+            let error = world.get_store(LAPTOP).submit_action(action).unwrap_err().to_string();
+            assert!(error.contains("request_id \"order\" already names a request"), "{kind}, {is_synced}: {error}");
+        }
+        if is_synced {
+            assert_committed(&world.get_store(LAPTOP).submit_action(dependent).unwrap());
+        }
+        assert_committed(&world.submit_and_sync(LAPTOP, build_scoped_action("other", kind)));
+        assert_committed(&world.submit_and_sync(PHONE, build_scoped_action("order", kind)));
+    }
+}

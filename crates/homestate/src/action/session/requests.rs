@@ -379,6 +379,7 @@ fn may_overtake_writes(step: &mut Step<'_, '_>, entry: &Entry) -> Result<bool> {
         && entry.send_deadline.is_none()
         && submission.iter_writes().next().is_none()
         && submission.idempotency_key.is_none()
+        && !homestate_core::scope::RequestTag::is_required(&submission.request_id)
         && submission.extension.relations.is_empty();
     if !is_independent || step.transaction.get_unpositioned_versions().is_empty() {
         return Ok(false);

@@ -9,6 +9,6 @@
 **Fix:** A token with a lower role than the record sends such a request first.
 
 **Siblings:** Every operation and stream signs in through `sign_in_member`. The cloud cannot know of a demoted member
-who sends nothing, and a write with an unexpired older token records the former role again.
+who sends nothing. [An older token](older-token-undoes-demotion.md) is another bug.
 
 **Test:** `test_a_read_records_a_demotion_and_no_promotion`.

@@ -316,6 +316,11 @@ impl<'a> Evaluator<'a> {
             Request::Erasure(request) => self.evaluate_erasure_request(principal, request).map(Response::Erasure),
             Request::WithoutApproverRights(_) => unreachable!("answer_request unwraps it"),
             Request::Compare(page) => page.compare(&mut self.overlay).map(Response::Compared),
+            Request::RecordToken(times) => self
+                .run_step(principal, |context| {
+                    membership::sign_in::record_token(context.transaction, principal, times, context.now_ms)
+                })
+                .map(|()| Response::Done),
             Request::DeclareLeaf(device) if principal.device == DeviceId::CLOUD => {
                 self.set_leaf(device, true).map(|()| Response::Done)
             }

@@ -31,6 +31,8 @@ pub enum Request {
     Erasure(erasure::Request),
     /// From a caller that must not avoid an approval, such as the assistant. The authority checks it against its own policy.
     WithoutApproverRights(ProtectedRequest),
+    /// From a signed-in member, whose principal has the token's role.
+    RecordToken(membership::sign_in::TokenTimes),
 }
 
 /// The requests with which a caller could avoid an approval, as the variants of [`Request`] with the same names have them.

@@ -4,6 +4,8 @@
 //! have an author. Its record is a device's, so a removal and a restore treat it as one. [`super::list_devices`] omits it:
 //! it holds no escrow, approves nothing, and nothing waits for its sync.
 
+use serde::{Deserialize, Serialize};
+
 use super::{
     DeviceRecord, get_device, get_household, list_devices, list_devices_and_sign_ins, list_invites,
     records::build_device_key,
@@ -11,12 +13,86 @@ use super::{
 use crate::{
     DeviceId, Error, Principal, Result, Role,
     limits::MAX_DEVICES_PER_HOUSEHOLD,
-    system,
+    system::{self, SystemKey},
     view::{ItemView, Transaction},
 };
 
 /// The issuer's clock may be this far ahead. An expiry has no such allowance.
 pub const NOT_BEFORE_LEEWAY_S: u64 = 60;
+
+/// The claims `iat` and `exp` of a token.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TokenTimes {
+    pub issued_at_ms: Option<i64>,
+    pub expires_at_ms: i64,
+}
+
+impl system::SystemValue for TokenTimes {}
+
+impl TokenTimes {
+    /// Compares the expiries unless both tokens have an `iat`.
+    fn is_later_than(&self, other: &Self) -> bool {
+        match self.issued_at_ms.zip(other.issued_at_ms) {
+            Some((own_ms, other_ms)) => own_ms > other_ms,
+            None => self.expires_at_ms > other.expires_at_ms,
+        }
+    }
+
+    fn merge(self, other: Self) -> Self {
+        let issued_at_ms = self.issued_at_ms.zip(other.issued_at_ms).map(|(left, right)| left.max(right));
+        let later = if other.is_later_than(&self) { other } else { self };
+        let expires_at_ms = self.expires_at_ms.max(other.expires_at_ms);
+        Self { issued_at_ms: issued_at_ms.or(later.issued_at_ms), expires_at_ms }
+    }
+}
+
+fn build_demotion_key(device: DeviceId) -> String {
+    format!("{}{device}", SystemKey::Demotion.get_prefix())
+}
+
+/// Returns the times of the latest token without the role `owner`, if the signed-in member `device` has ever lost that role.
+fn read_demotion(view: &mut dyn ItemView, device: DeviceId) -> Result<Option<TokenTimes>> {
+    system::read_value(view, &build_demotion_key(device), TokenTimes::merge)
+}
+
+/// Reports whether [`record_token`] would change anything for a member who has `record`.
+pub fn is_token_unrecorded(
+    view: &mut dyn ItemView,
+    record: &DeviceRecord,
+    role: Role,
+    times: TokenTimes,
+) -> Result<bool> {
+    if record.role == Role::Owner {
+        return Ok(role != Role::Owner);
+    }
+    Ok(read_demotion(view, record.device)?.is_some_and(|demotion| times.is_later_than(&demotion)))
+}
+
+/// Records the role of a token of the signed-in `principal`. After a demotion, only a later token makes it an owner again.
+pub fn record_token(
+    transaction: &mut dyn Transaction,
+    principal: &Principal,
+    times: TokenTimes,
+    now_ms: i64,
+) -> Result<()> {
+    if !principal.is_signed_in() {
+        return Err(Error::PermissionDenied("only a signed-in member has a token".to_owned()));
+    }
+    let demotion = read_demotion(transaction, principal.device)?;
+    if principal.role != Role::Owner {
+        let times = demotion.map_or(times, |demotion| demotion.merge(times));
+        return system::write_value(transaction, &build_demotion_key(principal.device), &times);
+    }
+    let has_other_role = check_principal(transaction, principal)?.is_some_and(|record| record.role != principal.role);
+    if has_other_role && demotion.is_none_or(|demotion| times.is_later_than(&demotion)) {
+        write_record(transaction, principal, now_ms)?;
+    }
+    Ok(())
+}
+
+fn write_record(transaction: &mut dyn Transaction, principal: &Principal, now_ms: i64) -> Result<()> {
+    system::write_value(transaction, &build_device_key(principal.device), &build_record(principal.clone(), now_ms))
+}
 
 fn build_removal_error(member: &str) -> Error {
     Error::PermissionDenied(format!("member {member:?} was removed from the household"))
@@ -82,6 +158,10 @@ fn build_record(Principal { device, member, role }: Principal, now_ms: i64) -> D
 pub fn record_principal(transaction: &mut dyn Transaction, principal: &Principal, now_ms: i64) -> Result<()> {
     match check_principal(transaction, principal)? {
         Some(record) if record.role == principal.role => return Ok(()),
+        // Its token may precede the demotion, which only `record_token` can tell.
+        Some(_) if principal.role == Role::Owner && read_demotion(transaction, principal.device)?.is_some() => {
+            return Ok(());
+        }
         Some(_) => {}
         None => {
             get_household(transaction)?.ok_or_else(|| Error::NotFound("the household".to_owned()))?;
@@ -94,7 +174,7 @@ pub fn record_principal(transaction: &mut dyn Transaction, principal: &Principal
             }
         }
     }
-    system::write_value(transaction, &build_device_key(principal.device), &build_record(principal.clone(), now_ms))
+    write_record(transaction, principal, now_ms)
 }
 
 /// Returns the record whose removal refuses the tokens of `member`, also if that member has never used one.

@@ -83,6 +83,8 @@ declare_system_keys! {
     Household = "household", Authority, Household, ByValue;
     /// A device's enrollment and removal.
     Device = "device", Authority, Household, ByValue;
+    /// The last token with the lower role of a signed-in member who was an owner.
+    Demotion = "demotion", Authority, Household, ByValue;
     /// An invite, by the hash of its secret.
     Invite = "invite", Authority, Household, ByValue;
     /// In a shard's directory: the household that has an external id.

@@ -20,12 +20,12 @@ use axum::{
     routing::{MethodRouter, any, get, post},
 };
 use homestate_api::{
-    Availability, Error, ErrorCode, MemberAccess, Result, find_operation,
+    Access, Availability, Error, ErrorCode, MemberAccess, Result, find_operation,
     http::{CHANGE_STREAM_PATH, MemoryReservation, build_openapi_document, serve_operation},
 };
 use homestate_core::{
     Principal, Role, SignIn, contract,
-    membership::sign_in::{check_issue_time, check_principal, resolve_principal},
+    membership::sign_in::{TokenTimes, check_issue_time, check_principal, is_token_unrecorded, resolve_principal},
     request,
 };
 
@@ -78,19 +78,27 @@ fn check_caller(caller: &Caller, name: &str) -> Result<()> {
 
 async fn sign_in_member(
     node: &Arc<Node>,
-    Claims { household, member, role, scopes, iat, .. }: Claims,
+    Claims { household, member, role, scopes, iat, exp }: Claims,
+    is_write: bool,
 ) -> Result<SignIn> {
+    let convert_time = |time_s: f64| (time_s * 1000.0) as i64;
+    let times = TokenTimes { issued_at_ms: iat.map(convert_time), expires_at_ms: convert_time(exp) };
     let resolve = node.read_household(household, |log| {
         let principal = resolve_principal(log, &member, role)?;
-        check_issue_time(log, &principal, iat.map(|issued_at_s| (issued_at_s * 1000.0) as i64))?;
-        // A read records a demotion, for the member's held actions. It records no promotion, which an old token would repeat.
-        let record = check_principal(log, &principal)?.filter(|record| record.role == role || role == Role::Owner);
-        Ok((record.is_some(), principal))
+        check_issue_time(log, &principal, times.issued_at_ms)?;
+        let request = match check_principal(log, &principal)? {
+            // Any request to the authority records the member. One who only reads must be known too, to be removable.
+            None => Some(request::Request::Contract(contract::Request::ListApprovals { after: None })),
+            // A read records a demotion, for the member's held actions, but no promotion.
+            Some(_) if role == Role::Owner && !is_write => None,
+            Some(record) => {
+                is_token_unrecorded(log, &record, role, times)?.then_some(request::Request::RecordToken(times))
+            }
+        };
+        Ok((request, principal))
     });
-    let (is_recorded, principal) = resolve.await?;
-    if !is_recorded {
-        // Any request to the authority records the member. One who only reads must be known too, to be removable.
-        let request = request::Request::Contract(contract::Request::ListApprovals { after: None });
+    let (request, principal) = resolve.await?;
+    if let Some(request) = request {
         node.submit_at_leader(household, principal.clone(), request).await?;
     }
     Ok(SignIn { principal, scopes })
@@ -120,7 +128,11 @@ async fn handle_operation(
     check_caller(&caller, name)?;
     let sign_in = match caller {
         Caller::Service => None,
-        Caller::Member(token) => Some(Arc::new(sign_in_member(&node, token.claims).await?)),
+        Caller::Member(token) => {
+            let operation = find_operation(Availability::DeviceAndCloud, name);
+            let is_write = operation.is_ok_and(|descriptor| matches!(descriptor.access, Access::Write));
+            Some(Arc::new(sign_in_member(&node, token.claims, is_write).await?))
+        }
     };
     let principal = sign_in.as_ref().map_or(Principal::for_cloud(Role::Member), |sign_in| sign_in.principal.clone());
     let backend =

@@ -77,7 +77,7 @@ pub(crate) struct Claims {
     /// If present, the only named scopes that the token opens.
     pub scopes: Option<Vec<String>>,
     pub iat: Option<f64>,
-    exp: f64,
+    pub exp: f64,
 }
 
 /// A JWT that was valid under `setting`.

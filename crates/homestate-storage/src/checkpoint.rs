@@ -221,7 +221,12 @@ impl Node {
             })
         });
         let queued_ids: FxHashSet<_> = writer.cleanup_queue.iter().map(|household| household.id).collect();
-        writer.job_output_bytes.retain(|id, _| queued_ids.contains(id));
+        let pinned = writer.cleanup_queue.iter().filter(|household| !household.state.lock().pinned_logs.is_empty());
+        let pinned_ids: FxHashSet<_> = pinned.map(|household| household.id).collect();
+        // Above the reserve, a snapshot must not stop the compaction of what is written while it runs.
+        let has_room =
+            !pinned_ids.is_empty() && self.read_free_space().is_ok_and(|space| space.free_bytes >= space.reserve_bytes);
+        writer.job_output_bytes.retain(|id, _| queued_ids.contains(id) && !(has_room && pinned_ids.contains(id)));
         if !writer.cleanup_queue.is_empty() {
             self.mark_dirty();
         }
@@ -229,17 +234,18 @@ impl Node {
         Ok(())
     }
 
-    /// Deletes what the catalog just written does not name. Returns `false` if the files are in use.
+    /// Deletes what the catalog just written does not name. Returns `false` if some of those files are in use.
     fn delete_unused_files(&self, household: &Household, is_committed: bool) -> Result<bool> {
         let Some(_maintenance) = household.maintenance.try_lock() else { return Ok(false) };
         let slots = household.caches.each_ref().map(|cache| cache.try_lock());
         let state = household.state.lock();
-        let (log, is_pinned, cached_manifests) = (state.written.clone(), state.pin_count > 0, state.cached_manifests);
+        let (log, cached_manifests) = (state.written.clone(), state.cached_manifests);
+        let pinned_logs = state.pinned_logs.clone();
         drop(state);
         // A reader of the current manifest uses no other file, so constant reads delay nothing.
         let has_outdated_reader = (slots.iter().zip(cached_manifests))
             .any(|(slot, manifest)| slot.is_none() && (!is_committed || manifest != log.manifest));
-        if is_pinned || has_outdated_reader {
+        if has_outdated_reader || !is_committed && !pinned_logs.is_empty() {
             return Ok(false);
         }
         for mut slot in slots.into_iter().flatten() {
@@ -252,7 +258,13 @@ impl Node {
         if !is_committed {
             return directory.remove_directory().map(|()| true).with_path(&directory);
         }
-        let used_paths = list_files(&directory, &log)?.iter().map(|file| file.id.get_path(&directory)).collect();
-        self.delete_other_files(household, used_paths).map(|()| true)
+        let mut used_files = list_files(&directory, &log)?;
+        for pinned_log in &pinned_logs {
+            // The reader of the pinned files reports their damage.
+            let Ok(files) = list_files(&directory, pinned_log) else { return Ok(false) };
+            used_files.extend(files);
+        }
+        self.delete_other_files(household, used_files.iter().map(|file| file.id.get_path(&directory)).collect())?;
+        Ok(pinned_logs.is_empty())
     }
 }

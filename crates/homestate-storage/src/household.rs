@@ -62,8 +62,8 @@ pub struct HouseholdState {
     pub erasure_count: u32,
     /// The written head at which a shortage of disk space has last compacted it.
     pub reclaimed_position: Position,
-    /// The number of [`PinnedFiles`].
-    pub pin_count: u32,
+    /// The state of each [`PinnedFiles`].
+    pub pinned_logs: Vec<Arc<LogState>>,
     /// During a repair: the frames applied since its start, with their Raft indexes.
     pub repair_frames: Option<Vec<(u64, Frame)>>,
 }
@@ -71,14 +71,14 @@ pub struct HouseholdState {
 /// The written state of a household. None of its files is deleted until this is dropped.
 pub struct PinnedFiles {
     pub household: Arc<Household>,
-    pub log: LogState,
+    pub log: Arc<LogState>,
 }
 
 impl PinnedFiles {
     pub fn new(household: Arc<Household>) -> Self {
         let mut state = household.state.lock();
-        state.pin_count += 1;
-        let log = state.written.clone();
+        let log = Arc::new(state.written.clone());
+        state.pinned_logs.push(log.clone());
         drop(state);
         Self { household, log }
     }
@@ -86,7 +86,9 @@ impl PinnedFiles {
 
 impl Drop for PinnedFiles {
     fn drop(&mut self) {
-        self.household.state.lock().pin_count -= 1;
+        let pinned_logs = &mut self.household.state.lock().pinned_logs;
+        pinned_logs.retain(|log| !Arc::ptr_eq(log, &self.log));
+        pinned_logs.shrink_to_fit();
     }
 }
 

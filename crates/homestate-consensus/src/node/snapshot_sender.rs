@@ -30,6 +30,9 @@ const OFFER_INTERVAL_MS: u64 = 10_000;
 /// A recipient may take this long to store one chunk, unless the leader is short of room for what the transfer retains.
 const MAX_BUSY_MS: u64 = 3_600_000;
 
+/// A transfer may have caused a shortage of the leader's disk space, so it ends once that has lasted this long.
+const MAX_SHORTAGE_MS: u64 = 10_000;
+
 struct Outgoing {
     shard: ShardId,
     recipient: ReplicaId,
@@ -50,6 +53,8 @@ struct Outgoing {
     busy_ms: u64,
     /// The [number](super::transit) of the last chunk that was sent, and when.
     last_chunk: (u64, u64),
+    /// When the leader was last above its disk reserve during this transfer.
+    disk_space_ms: Option<u64>,
 }
 
 impl Outgoing {
@@ -183,6 +188,7 @@ impl SnapshotSender {
             progress_ms: now_ms,
             busy_ms: 0,
             last_chunk: (0, now_ms),
+            disk_space_ms: None,
         };
         self.outgoing.insert(transfer_id, outgoing);
         if shard == METADATA_SHARD {
@@ -194,10 +200,19 @@ impl SnapshotSender {
     }
 
     fn advance_outgoing(&mut self, transfer_id: u64, replicas: &mut Replicas, context: &mut Context) {
-        let (now_ms, outgoing) = (context.get_now_ms(), &self.outgoing[&transfer_id]);
+        let (now_ms, outgoing) = (context.get_now_ms(), self.outgoing.get_mut(&transfer_id).expect("it is open"));
+        if context.disk_allowance_bytes.is_none() {
+            outgoing.disk_space_ms = Some(now_ms);
+        }
+        let outgoing = &*outgoing;
         let is_current = |replica: &Replica| is_sending_snapshot(replica, outgoing.recipient, outgoing.term);
         let cause = match replicas.get(&outgoing.shard).filter(|replica| is_current(replica)) {
             None => Some("the leader or the recipient has changed"),
+            Some(_) if outgoing.disk_space_ms.is_some_and(|time_ms| now_ms - time_ms > MAX_SHORTAGE_MS) => {
+                // Meanwhile the state machine compacts, so that the next transfer does not keep the same files.
+                self.offers.insert((outgoing.shard, outgoing.recipient), (0, now_ms + OFFER_INTERVAL_MS));
+                Some("the leader needs the disk space that it retains")
+            }
             Some(leader) if outgoing.has_lost_log(leader) => {
                 // The next transfer's chunks would only queue behind these.
                 if context.peers.is_in_transit(outgoing.recipient.get_node(), outgoing.last_chunk.0) {

@@ -49,7 +49,7 @@ fn get_unneeded_index(replica: &Replica, node_log_bytes: u64, context: &Context)
         let is_hung = context.has_hung_disk(id.get_node()) && progress.state != ReplicationState::Snapshot;
         if let Some(retention) = follower.retention.filter(|_| !context.health.is_disk_full && !is_hung) {
             let (index, log) = (retention.index.max(progress.matched_index), replica.raft.get_log());
-            let max_bytes = context.disk_allowance_bytes.map_or(retention.max_bytes, |_| retained_bytes);
+            let max_bytes = retention.max_bytes;
             if !context.is_log_oversized || log.total_bytes <= max_bytes || log.count_bytes_after(index) <= max_bytes {
                 return Some(index);
             }

@@ -1,5 +1,7 @@
 //! One slow link, disk or node stops no shard and no operation.
 
+use std::collections::BTreeSet;
+
 use homestate_consensus::{
     ClusterChange, NodeState, Options, Priority,
     node::{Message, Request},
@@ -13,6 +15,15 @@ const SLOW_BYTES_PER_MS: u64 = 500;
 
 fn count_sent_bytes(world: &World) -> u64 {
     world.machines.values().map(|machine| machine.sent_bytes).sum()
+}
+
+/// Counts the captured snapshots of data shards.
+fn count_transfers(world: &World) -> usize {
+    let transfers = world.captured.iter().flatten().filter_map(|(.., message)| match message {
+        Message::SnapshotChunk { header, .. } if header.map.is_none() => Some(header.transfer_id),
+        _ => None,
+    });
+    transfers.collect::<BTreeSet<_>>().len()
 }
 
 #[test]
@@ -198,9 +209,19 @@ fn snapshot_that_waits_for_a_slot_is_not_abandoned() {
     world.restart_with_disk(3, &Disk::default());
     world.run_for(300_000);
     world.wait_until_settled();
-    let transfers = world.captured.iter().flatten().filter_map(|(.., message)| match message {
-        Message::SnapshotChunk { header, .. } if header.map.is_none() => Some(header.transfer_id),
-        _ => None,
-    });
-    assert_eq!(transfers.collect::<std::collections::BTreeSet<_>>().len(), 3);
+    assert_eq!(count_transfers(&world), 3);
+}
+
+#[test]
+fn shortage_of_the_leader_ends_one_slow_transfer_and_the_next_completes() {
+    let mut world = World::start(1, 3, 1, Options::default());
+    (0..4).for_each(|_| _ = world.commit_entry(0, 1 << 20));
+    let leader = world.get_leader(0).node;
+    world.network.slow_node = Some((leader % 3 + 1, 100));
+    world.captured = Some(Vec::new());
+    world.restart_with_disk(leader % 3 + 1, &Disk::default());
+    world.run_for(10_000);
+    world.machines[&leader].disk.state_machine.set_capacity(Some(5 << 20));
+    world.wait_until_settled();
+    assert_eq!(count_transfers(&world), 2);
 }

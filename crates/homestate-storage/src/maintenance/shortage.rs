@@ -18,11 +18,12 @@ impl Node {
         }
         for household in self.list_all_households() {
             let state = household.state.lock();
-            // The files that a snapshot has pinned would stay.
+            let stored_bytes = state.written.get_stored_bytes();
+            // The files that a snapshot has pinned would stay, so they must be the smaller part.
             let is_due = state.written.modified_since_s.is_some()
                 && state.written.head.position != state.reclaimed_position
-                && state.written.get_stored_bytes() >= self.options.get_small_tail_bytes() as u64
-                && state.pin_count == 0;
+                && stored_bytes >= self.options.get_small_tail_bytes() as u64
+                && state.pinned_logs.iter().all(|log| 2 * log.get_stored_bytes() <= stored_bytes);
             drop(state);
             if is_due {
                 self.signals.queue_job(&household, Job::Reclaim);

@@ -10,6 +10,7 @@ use super::Header;
 use crate::{
     Result, Storage, StorageError,
     format::{
+        catalog::LogState,
         encode_document,
         file::{FileExtent, FileId, FileSet, PageCaching},
     },
@@ -87,7 +88,7 @@ impl Storage {
                 export.tolerate_damage(household.id, list_files(&node.get_household_directory(household), log))?;
             let manifest = log.manifest.filter(|file| file.length > 0);
             let files = files.unwrap_or_else(|| manifest.into_iter().chain(log.iter_tail_files()).collect());
-            header.households.push((household.id, log.clone(), files));
+            header.households.push((household.id, LogState::clone(log), files));
         }
         let document = match export.damaged_ids.is_empty() {
             true => encode_document(&header),

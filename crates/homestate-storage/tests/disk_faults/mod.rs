@@ -428,3 +428,22 @@ fn inodes_are_committed_to_an_index_only_until_it_exists() {
     replica.storage.checkpoint().unwrap();
     assert_eq!(count_committed_inodes(), 0);
 }
+
+#[test]
+fn snapshot_keeps_only_the_files_that_it_has_pinned() {
+    let mut replica = Replica::create(16);
+    let export = replica.storage.export_shard(SHARD).unwrap();
+    let stream = export.read_chunk(0, usize::MAX).unwrap();
+    replica.delete_items(0..16);
+    for number in [100, 101] {
+        replica.apply_writes(vec![Write::put("key", generate_value(number))]);
+        replica.storage.compact_household(&replica.storage.get_household(HOUSEHOLD).unwrap()).unwrap();
+        replica.storage.checkpoint().unwrap();
+    }
+    assert_eq!([0, 100, 101].map(|number| has_value(&replica.disk, number)), [true, false, true]);
+    assert_eq!(export.read_chunk(0, usize::MAX).unwrap(), stream);
+    drop(export);
+    replica.storage.checkpoint().unwrap();
+    assert!(!has_value(&replica.disk, 0));
+    replica.assert_items(&open_storage(&replica.disk.copy_after_power_loss(0)));
+}

@@ -26,7 +26,7 @@ says "seen". The README's known issues have those with a test.
 - Seen: a lengthened webhook lease stays recorded after the store has recovered, and prolongs a restore.
 - Seen: after upgrades from 0.2.0 under faults, three checked runs had superseded or missing values. In two they all preceded the upgrade; the third is not traced.
 - `revoke-node --force` does not wait for partitioned shards, and `compute_min_map_versions` trusts a stale replica's voters.
-- A node that can read the archive but not write it keeps its shards, and `cluster status` ignores the archive's failures.
+- `cluster status` ignores the archive's failures.
 - Restores may ignore the reserves of bytes and inodes. A deletion needs room in the WAL.
 - Seen: `http-token` can remove another owner's only device, and nodes answer CORS preflights with 401.
 - The store's format is still version 3, although records have trailers that 0.4.0 ignores. Nothing keeps 0.4.0 from writing to an upgraded store.

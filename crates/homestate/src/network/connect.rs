@@ -110,7 +110,8 @@ async fn wait_for_hedge(context: &Context, plan: &DialPlan, progress: &Handshake
 
 /// Runs one [`DialPlan`], and returns the first connection.
 pub(super) async fn connect_any_node(context: &Arc<Context>, priority: Priority) -> Result<Link, Failure> {
-    let (mut plan, mut attempts) = (DialPlan::new(context.list_addresses(), priority), FuturesUnordered::new());
+    let (addresses, mut attempts) = (context.list_addresses(), FuturesUnordered::new());
+    let mut plan = context.routing.lock().route.plan_dial(addresses, priority);
     let mut last_error = Error::from_invalid_input("the device knows no node address");
     loop {
         let progress = HandshakeProgress::default();

@@ -25,6 +25,8 @@ pub struct Route {
     pub book: AddressBook,
     /// The node whose session failed last. It is tried after the others.
     failed_address: Option<String>,
+    /// The node that has evicted the last session, unless a dial has connected since.
+    evicting_address: Option<String>,
     /// The addresses that lost a dial to one that started later. They are tried last, unless one is preferred.
     unresponsive_addresses: BTreeSet<String>,
     /// The addresses that the cloud's last change removed from its list. One may still be the preferred one.
@@ -41,6 +43,7 @@ impl Route {
         Self {
             book,
             failed_address: None,
+            evicting_address: None,
             unresponsive_addresses: BTreeSet::new(),
             retired_addresses: Vec::new(),
             round_trip: INITIAL_ROUND_TRIP,
@@ -63,6 +66,19 @@ impl Route {
             (is_unresponsive, self.retired_addresses.contains(address), self.failed_address.as_ref() == Some(address))
         });
         addresses
+    }
+
+    /// `addresses` are from [`Self::list_addresses`]. An evicted device looks for a node with room, unless it is urgent:
+    /// the others may be at their limit because one of them is silent, and the evicting node is known to run.
+    pub fn plan_dial(&self, mut addresses: Vec<String>, priority: Priority) -> DialPlan {
+        if priority == Priority::Urgent {
+            addresses.sort_by_key(|address| self.evicting_address.as_ref() != Some(address));
+        }
+        DialPlan::new(addresses, priority)
+    }
+
+    pub fn record_eviction(&mut self, address: &str) {
+        self.evicting_address = Some(address.to_owned());
     }
 
     pub fn accept_from_cloud(&mut self, list: AddressList) {
@@ -93,6 +109,7 @@ impl Route {
 
     /// Records that `address` was the first of `plan` to connect.
     pub fn record_dial_winner(&mut self, plan: &DialPlan, address: &str) {
+        self.evicting_address = None;
         self.was_last_dial_successful = plan.addresses.first().is_some_and(|first| first == address);
         self.unresponsive_addresses.extend(plan.addresses.iter().take_while(|earlier| *earlier != address).cloned());
         self.unresponsive_addresses.retain(|known| known != address && plan.addresses.contains(known));
@@ -177,6 +194,20 @@ impl DialPlan {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_an_urgent_dial_returns_to_the_evicting_node_first() {
+        let mut route =
+            Route::new(AddressBook::new(vec!["leader:1".into(), "other:1".into()], Some("leader:1".into())));
+        let plan_dial = |route: &Route, priority| route.plan_dial(route.list_addresses(0), priority);
+        route.record_eviction("leader:1");
+        route.record_failed_session("leader:1");
+        assert_eq!(plan_dial(&route, Priority::Background).addresses, ["other:1", "leader:1"]);
+        assert_eq!(plan_dial(&route, Priority::Urgent).addresses, ["leader:1", "other:1"]);
+        route.record_dial_winner(&plan_dial(&route, Priority::Urgent), "leader:1");
+        route.record_failed_session("leader:1");
+        assert_eq!(plan_dial(&route, Priority::Urgent).addresses, ["other:1", "leader:1"]);
+    }
 
     #[test]
     fn leader_is_dialed_first_again_after_a_failed_session_unless_a_dial_finds_it_unreachable() {

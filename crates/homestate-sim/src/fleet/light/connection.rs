@@ -11,8 +11,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use homestate::{
     ConnectionPhase, Error, Options, Result, SystemRandom,
     connection_policy::{
-        Backoff, DialPlan, HandshakeProgress, IdleMode, Liveness, Priority, SessionResult, TimeoutAction,
-        URGENT_DURATION,
+        Backoff, HandshakeProgress, IdleMode, Liveness, Priority, SessionResult, TimeoutAction, URGENT_DURATION,
     },
 };
 use homestate_core::{
@@ -90,6 +89,9 @@ impl LightHousehold {
                     self.record_snapshot(state, device, ConnectionPhase::Offline);
                     let Err(error) = result else { return Ok(()) };
                     device.route.lock().record_failed_session(&connection.address);
+                    if matches!(error, Error::Closed(homestate::CloseReason::Evicted { .. })) {
+                        device.route.lock().record_eviction(&connection.address);
+                    }
                     error
                 }
                 Err(error) => error,
@@ -216,7 +218,8 @@ impl LightHousehold {
         priority: Priority,
         backoff: &mut Backoff,
     ) -> Result<Connection> {
-        let mut plan = DialPlan::new(device.route.lock().list_addresses(self.plan.index + device.index), priority);
+        let addresses = device.route.lock().list_addresses(self.plan.index + device.index);
+        let mut plan = device.route.lock().plan_dial(addresses, priority);
         let (mut attempts, mut last_error) = (FuturesUnordered::new(), build_error("", "no node has an address"));
         loop {
             let (progress, attempt_time) = (HandshakeProgress::default(), Instant::now());

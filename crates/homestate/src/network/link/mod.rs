@@ -332,6 +332,9 @@ impl Link {
         match self.connection.finish_step(exchange, &mut step, has_input, queue_message, Instant::now()) {
             Ok(()) => self.position = step.position,
             Err(error) => {
+                if matches!(error, Error::Closed(CloseReason::Evicted { .. })) {
+                    self.context.routing.lock().route.record_eviction(&self.address);
+                }
                 self.read_state = ReadState::Failed(error);
                 self.inbox.take_messages();
             }

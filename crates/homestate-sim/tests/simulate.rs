@@ -168,6 +168,15 @@ fn erasures_remove_what_preceded_them_and_nothing_else() {
 }
 
 #[test]
+fn slow_links_and_hung_or_full_disks_violate_no_promise() {
+    let summary = run_seeds(0, 40, 2, &Options { add_kinds: vec![Kind::Degradation], ..Options::default() });
+    assert_eq!((summary.seed_count, summary.violation_count), (40, 0), "{:#?}", summary.failures);
+    for name in ["cloud.slow_link", "cloud.hung_disk", "sync.refused_for_disk_space"] {
+        assert!(summary.counts.get(name) > Some(&0), "no seed reached {name}: {:#?}", summary.counts);
+    }
+}
+
+#[test]
 fn leaves_violate_no_promise() {
     let summary = run_seeds(0, 60, 2, &Options { add_kinds: vec![Kind::Leaves], ..Options::default() });
     assert_eq!((summary.seed_count, summary.violation_count), (60, 0), "{:#?}", summary.failures);

@@ -99,6 +99,12 @@ impl World {
         }
     }
 
+    /// A task's duration is fixed when it is queued, so a hung disk's fault ends only with its last task.
+    pub fn wait_for_started_tasks(&mut self) {
+        let ends_ms = self.machines.values().filter_map(|machine| Some(machine.process.as_ref()?.last_task_ms));
+        self.run_for(ends_ms.max().unwrap_or(0).saturating_sub(self.now_ms));
+    }
+
     /// Waits until the cluster is healthy, every node has the newest map, and no removed replica is left.
     pub fn wait_until_settled(&mut self) {
         self.wait_until("a settled cluster", 100, |world| {

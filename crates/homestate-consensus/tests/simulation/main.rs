@@ -8,6 +8,7 @@ mod congestion;
 mod damage;
 mod elasticity;
 mod failover;
+mod known_issues;
 mod network_health;
 mod outages;
 mod placement;

@@ -189,6 +189,7 @@ fn run_slow_fault_seed(seed: u64) -> World {
             world.run_for(delay_ms);
         }
         end_faults(&mut world);
+        world.wait_for_started_tasks();
         world.wait_until_settled();
         (0..world.map.shard_count).for_each(|shard| _ = world.commit_entry(shard, 8));
         world.check_convergence();

@@ -62,6 +62,8 @@ pub struct HostSettings {
     pub directive: Option<Directive>,
     /// New bulk sessions are refused, and permits are slow.
     pub is_overloaded: bool,
+    /// What each round may add while the disks are below their reserve.
+    pub disk_allowance_bytes: Option<u64>,
     pub charged_bytes: Rc<Cell<usize>>,
 }
 
@@ -88,6 +90,7 @@ impl HostSettings {
             has_faults: false,
             directive: None,
             is_overloaded: false,
+            disk_allowance_bytes: None,
             charged_bytes: Rc::default(),
         }
     }
@@ -121,6 +124,10 @@ impl HostIo for SimulatedIo<'_> {
 
     fn get_archive_progress(&self) -> ArchiveProgress {
         self.archive_progress
+    }
+
+    fn get_disk_allowance(&self) -> Option<u64> {
+        self.settings.disk_allowance_bytes
     }
 
     /// Where rounds are full after one step, the disks are also short of space for an erasure.

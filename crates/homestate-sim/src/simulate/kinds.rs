@@ -72,6 +72,8 @@ pub enum Kind {
     Scopes,
     /// Devices and the operator erase prefixes, delete scopes and remove a member. It does not combine with `policy`.
     Erasure,
+    /// Disks fall below their reserve or hang, and the links to a server are slow. No seed draws it.
+    Degradation,
 }
 
 #[derive(Clone, Debug, Default)]

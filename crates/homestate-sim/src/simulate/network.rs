@@ -242,6 +242,10 @@ impl Endpoint {
                 context.history.count_event("sync.refused_for_overload");
                 Ok(false)
             }
+            Some(error) if error.to_string().contains("the cloud is short of disk space") => {
+                context.history.count_event("sync.refused_for_disk_space");
+                Ok(false)
+            }
             Some(homestate::Error::Closed(CloseReason::StaleGeneration)) if self.is_old_cluster => {
                 context.history.count_event("sync.old_cluster_rejected");
                 Ok(false)

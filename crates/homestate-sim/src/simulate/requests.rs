@@ -316,6 +316,9 @@ impl Household {
             {
                 self.requests.push(request);
             }
+            (_, Err(Error::QuotaExceeded(text))) if text.contains("the cloud is short of disk space") => {
+                self.requests.push(request);
+            }
             // An old cluster does not know a device that enrolled after the restore.
             (Purpose::Removal(_), Err(Error::NotFound(_))) if cloud.was_restored() => self.requests.push(request),
             (Purpose::Refund { action, .. }, Ok(_)) => {

@@ -8,6 +8,7 @@ use std::{
 
 use anyhow::{Result, bail, ensure};
 use homestate::action::PeriodLength;
+use homestate_authority::SYSTEM_ALLOWANCE_BYTES;
 use homestate_consensus::{
     NodeId,
     simulation::{self, Disk},
@@ -155,8 +156,32 @@ impl Scenario {
                 self.inject_cloud_event()?;
             }
             self.inject_restore_events()?;
+            if self.kinds.contains(Kind::Degradation) && self.random.random_bool(0.04) {
+                self.change_degradation();
+            }
         }
         Ok(())
+    }
+
+    fn change_degradation(&mut self) {
+        let (random, world) = (&mut self.random, &mut self.cloud.cluster.world);
+        let node = choose(random, &world.list_nodes());
+        let event = match random.random_range(0..6) {
+            0 => {
+                world.network.slow_node = choose(random, &[None, Some((node, 5)), Some((node, 50))]);
+                "cloud.slow_link"
+            }
+            1 => {
+                world.get_machine(node).sync_delay_ms = choose(random, &[0, 2_000, 8_000]);
+                "cloud.hung_disk"
+            }
+            _ => {
+                let allowances = [0, 300, SYSTEM_ALLOWANCE_BYTES, SYSTEM_ALLOWANCE_BYTES + 300];
+                self.cloud.settings.disk_allowance_bytes = random.random_bool(0.6).then(|| choose(random, &allowances));
+                "cloud.disk_shortage"
+            }
+        };
+        self.count_event(event);
     }
 
     fn inject_cloud_event(&mut self) -> Result<()> {
@@ -204,6 +229,7 @@ impl Scenario {
     fn drain(&mut self) -> Result<()> {
         self.count_event("cloud.faults_end");
         (self.cloud.settings.has_faults, self.cloud.settings.is_overloaded) = (false, false);
+        self.cloud.settings.disk_allowance_bytes = None;
         self.cloud.archive.iter_mut().for_each(|archive| archive.is_available = true);
         self.stop_old_clusters()?;
         simulation::end_faults(&mut self.cloud.cluster.world);

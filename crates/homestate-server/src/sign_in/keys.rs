@@ -33,6 +33,7 @@ fn parse_key(mut value: Value) -> Option<(Jwk, DecodingKey)> {
             *text = text.trim_end_matches('=').replace('+', "-").replace('/', "_");
         }
     }
+    super::algorithm_names::rename_algorithm(&mut value);
     let jwk: Jwk = serde_json::from_value(value).ok()?;
     let key = DecodingKey::from_jwk(&jwk).ok()?;
     let is_weak =

@@ -3,6 +3,7 @@
 //! The issuer, the audience and the source of the keys are a record of the cluster map, so the leader's map decides, as
 //! for the [other tokens](crate::authentication).
 
+mod algorithm_names;
 mod key_cache;
 mod keys;
 
@@ -116,7 +117,7 @@ fn describe_error(error: jsonwebtoken::errors::Error) -> NodeError {
 }
 
 async fn decode_claims(cache: &KeyCache, setting: &AuthSetting, token: &[u8]) -> NodeResult<Claims> {
-    let header = jsonwebtoken::decode_header(token).map_err(describe_error)?;
+    let header = algorithm_names::decode_header(token).map_err(describe_error)?;
     if header.alg.family() == AlgorithmFamily::Hmac {
         return Err(refuse_token("its algorithm is symmetric"));
     }
@@ -130,8 +131,8 @@ async fn decode_claims(cache: &KeyCache, setting: &AuthSetting, token: &[u8]) ->
     let decode_with = |keys: &KeySet| {
         let mut refusal = None;
         for key in keys.iter_candidates(&header) {
-            match jsonwebtoken::decode(token, key, &validation) {
-                Ok(data) => return Some(Ok(data.claims)),
+            match algorithm_names::decode_token(token, key, &validation) {
+                Ok(claims) => return Some(Ok(claims)),
                 Err(error) if *error.kind() == ErrorKind::InvalidSignature => {}
                 Err(error) => refusal = Some(Err(describe_error(error))),
             }

@@ -251,8 +251,13 @@ pub struct EffectResult {
     #[uniffi(default = None)]
     pub charged: Option<u64>,
     #[uniffi(default = None)]
-    pub result_json: Option<String>,
+    pub result_json: Option<ResultJson>,
 }
+
+/// A handler's JSON text. Kotlin cannot encode a lone surrogate, so it passes the escaped form (see `uniffi.toml`).
+pub struct ResultJson(pub String);
+
+uniffi::custom_newtype!(ResultJson, String);
 
 /// Runs each committed action's effect at most once, on a thread of the library. An exception makes
 /// the outcome unknown.
@@ -334,7 +339,7 @@ impl homestate::action::EffectHandler for ForeignHandler {
                     // The effect has ended, so an invalid result does not change the outcome.
                     let describe_error =
                         |error| Some(json!({ "error": format!("the handler's result is {error}") }).into());
-                    let result = parse_json_text(result_json).unwrap_or_else(describe_error);
+                    let result = parse_json_text(result_json.map(|text| text.0)).unwrap_or_else(describe_error);
                     contract::EffectResult { outcome, charged, result }
                 }
                 Err(_) => Outcome::Unknown.into(),

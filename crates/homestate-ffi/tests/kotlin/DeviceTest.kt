@@ -10,6 +10,7 @@ class RecordingHandler : EffectHandler {
     override fun runEffect(effect: Effect): EffectResult {
         requestIds.add(effect.requestId)
         check(effect.kind != "crash") { "this handler fails on purpose" }
+        if (effect.kind == "truncate") return EffectResult(Outcome.FAILED, resultJson = "\"\ud83d\"")
         return EffectResult(Outcome.SUCCEEDED, resultJson = effect.payloadJson)
     }
 }
@@ -57,6 +58,8 @@ fun main(arguments: Array<String>) {
         val echo = Action("echo-${text.length}", "echo", executor = Executor.DEVICE, payloadJson = text)
         check(laptop.submitAction(echo).resultJson == text)
     }
+    val truncated = laptop.submitAction(Action("truncated", "truncate", executor = Executor.DEVICE))
+    check(truncated.outcome == Outcome.FAILED && "the handler's result is" in truncated.resultJson!!)
     val surrogate = Action("surrogate", "echo", payloadJson = "\"\\ud83d\"")
     check(runCatching { laptop.submitAction(surrogate) }.exceptionOrNull() is HomestateException.InvalidInput)
     check(runCatching { laptop.saveWrite(Write("\ud83d", byteArrayOf())) }.isFailure)

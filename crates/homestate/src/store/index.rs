@@ -19,7 +19,7 @@ use homestate_core::{
     scope_id::FIRST_DEFAULT_KEY,
 };
 use rusqlite::Connection;
-use rustc_hash::{FxBuildHasher, FxHashSet};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -32,6 +32,9 @@ use crate::{Error, Result};
 
 /// Bounds the memory of buffered updates to about 3 MB.
 const MAX_BUFFERED_UPDATES: usize = 16_384;
+
+/// A row with this many entries and updates finds each update's entries by their versions.
+const MIN_INDEXED_COUNT: usize = 32;
 
 /// Stands for the `read_position` of a pending put that gets a marker whatever the purge horizon.
 const FLAGGED_READ_POSITION: Position = Position::MAX;
@@ -100,8 +103,45 @@ impl IndexRow {
             || self.needs_delete_marker(state)
     }
 
+    /// As [`Self::apply_update`] for each of `updates`, in time that is linear in their number and that of the entries.
+    fn apply_updates<'a>(&mut self, mut updates: impl ExactSizeIterator<Item = &'a Update>, head: Position) {
+        while self.entries.len().min(updates.len()) < MIN_INDEXED_COUNT {
+            let Some(update) = updates.next() else { return };
+            self.apply_update(update, head);
+        }
+        // The entries of each version, with their indexes in the order of the row.
+        let mut groups = FxHashMap::<Version, SmallVec<[(usize, IndexEntry); 1]>>::default();
+        let entry_count = self.entries.len();
+        self.entries.drain(..).enumerate().for_each(|pair| groups.entry(pair.1.version).or_default().push(pair));
+        for (next_index, update) in (entry_count..).zip(updates) {
+            let restored = if let Placement::Restored(entry) = &update.placement { Some(&entry.version) } else { None };
+            let versions = update.supersedes.iter().chain([&update.version]).chain(restored);
+            let mut affected = Vec::from_iter(versions.filter_map(|version| groups.remove(version)).flatten());
+            affected.sort_unstable_by_key(|(index, _)| *index);
+            self.entries.extend(affected.iter().map(|(_, entry)| *entry));
+            self.apply_update(update, head);
+            // An update retains the order of the entries, and may append one.
+            let mut earlier = affected.iter();
+            for entry in self.entries.drain(..) {
+                let kept =
+                    earlier.find(|(_, old)| (old.version, old.get_position()) == (entry.version, entry.get_position()));
+                groups.entry(entry.version).or_default().push((kept.map_or(next_index, |(index, _)| *index), entry));
+            }
+        }
+        let mut entries = Vec::from_iter(groups.into_values().flatten());
+        entries.sort_unstable_by_key(|(index, _)| *index);
+        self.entries.extend(entries.into_iter().map(|(_, entry)| entry));
+    }
+
+    /// Changes only the entries of the update's version, and of those that it supersedes or restores.
     fn apply_update(&mut self, update: &Update, head: Position) {
-        let is_superseded = |entry: &IndexEntry| update.supersedes.contains(&entry.version);
+        #[cfg(test)]
+        tests::VISITED_ENTRY_COUNT.set(tests::VISITED_ENTRY_COUNT.get() + self.entries.len());
+        let superseded =
+            (update.supersedes.len() >= MIN_INDEXED_COUNT).then(|| FxHashSet::from_iter(&update.supersedes));
+        let is_superseded = |IndexEntry { version, .. }: &IndexEntry| {
+            superseded.as_ref().map_or_else(|| update.supersedes.contains(version), |set| set.contains(version))
+        };
         let location = match update.placement {
             Placement::Pending { .. } | Placement::Reapplied => {
                 self.entries.retain(|entry| match (is_superseded(entry), &mut entry.location) {
@@ -237,9 +277,8 @@ impl UpdateBuffer {
         let head = state.head.position;
         for group in order.chunk_by(|left, right| left.0 == right.0) {
             let key = group[0].0;
-            let apply_updates = |row: &mut IndexRow| {
-                group.iter().for_each(|&(_, index)| row.apply_update(&self.updates[index], head));
-            };
+            let apply_updates =
+                |row: &mut IndexRow| row.apply_updates(group.iter().map(|&(_, index)| &self.updates[index]), head);
             writer.update_row(key, state, apply_updates)?;
             for &(_, index) in group {
                 let update = &self.updates[index];
@@ -405,4 +444,51 @@ pub(super) fn count_conflicts(connection: &Connection, range: &KeyRange, limit: 
     let mut statement = connection
         .prepare_cached("SELECT count(*) FROM (SELECT 1 FROM conflict_keys WHERE key >= ? AND key < ? LIMIT ? + 0)")?;
     Ok(statement.query_row((&range.0, &range.1, limit), |row| row.get(0))?)
+}
+
+#[cfg(test)]
+mod tests {
+    use homestate_core::ActorId;
+
+    use super::*;
+
+    fn build_update(sequence: u64, superseded: &[u64], placement: Placement) -> Update {
+        let build_version = |sequence: &u64| Version { actor: ActorId(1), sequence: *sequence };
+        let (version, supersedes) = (build_version(&sequence), superseded.iter().map(build_version).collect());
+        Update { key_range: 0..0, version, operation: Operation::Put, value_bytes: 1, supersedes, placement }
+    }
+
+    #[test]
+    fn indexed_updates_equal_single_ones() {
+        let build_step = |sequence: u64| {
+            let superseded = &[sequence * 7 % 331, sequence * 13 % 499][..(sequence % 3) as usize];
+            match sequence % 8 {
+                0..=2 => build_update(sequence, superseded, Placement::Pending { read_position: 0 }),
+                3 => build_update(sequence - 2, superseded, Placement::Log { position: sequence, was_pending: true }),
+                4 | 5 => build_update(sequence, superseded, Placement::Staged { position: sequence }),
+                6 => build_update(sequence - 1, &[], Placement::Unstaged { position: sequence - 1 }),
+                _ => build_update(sequence - 5, &[], Placement::NeedsMarker),
+            }
+        };
+        let (updates, mut row, mut expected) =
+            (Vec::from_iter((0..1000).map(build_step)), IndexRow::default(), IndexRow::default());
+        updates.iter().for_each(|update| expected.apply_update(update, 300));
+        row.apply_updates(updates.iter(), 300);
+        assert!(row.entries.len() > 4 * MIN_INDEXED_COUNT);
+        assert_eq!(row, expected);
+    }
+
+    #[test]
+    fn an_update_of_a_large_conflict_visits_no_other_entry() {
+        let place_write = |sequence| Placement::Log { position: sequence, was_pending: false };
+        let updates = Vec::from_iter((1..=5000).map(|sequence| build_update(sequence, &[], place_write(sequence))));
+        let mut row = IndexRow::default();
+        row.apply_updates(updates.iter(), 5000);
+        assert_eq!(row.entries.len(), 5000);
+        assert!(VISITED_ENTRY_COUNT.get() < 5000, "{}", VISITED_ENTRY_COUNT.get());
+    }
+
+    thread_local! {
+        pub(super) static VISITED_ENTRY_COUNT: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
+    }
 }

@@ -87,7 +87,7 @@ impl GateReply {
             {
                 Err(Error::InvalidInput(cause.detail))
             }
-            Self::Full { cause, .. } => Err(Error::InvalidInput(format!(
+            Self::Full { cause, .. } => Err(Error::Unavailable(format!(
                 "the action must wait ({}), and the household has {} held actions, the limit",
                 cause.reason,
                 hold::MAX_HELD_ACTIONS

@@ -7,8 +7,8 @@ use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ActionId, ActionRecord, Commit, ContentHash, Executor, MAX_OVERWRITES, Outcome, Overwrites, Predecessors,
-    Relations, Submission, WriteId,
+    ActionId, ActionRecord, Commit, ContentHash, Executor, Outcome, Overwrites, Predecessors, Relations, Submission,
+    WriteId,
     checks::{find_current_principal, find_write_violation},
     get_policy, get_record,
     relations::RelatedWrites,
@@ -79,7 +79,7 @@ impl SuccessWrites {
             let (own_versions, mut overwrites) = (commit.get_write_versions(), Overwrites::default());
             // The gate's reply precedes the download of the commit's writes.
             for (index, key) in self.shared_keys {
-                if let Some(&version) = own_versions.get(index).filter(|_| overwrites.0.len() < MAX_OVERWRITES)
+                if let Some(&version) = own_versions.get(index)
                     && version.sequence > transaction.get_highest_sequence(version.actor)?
                 {
                     overwrites.0.push((key, version));

@@ -3,23 +3,24 @@
 //! The device lists those actions in an item, which it uploads before the action. For a submitter without a replica the gate
 //! does. The decision deletes the item, or else the end of the action's `writes_on_success`.
 //! A long list may omit earlier actions, which the lists of its members then name. So a refusal retains a long list, until
-//! the device deletes it.
+//! no undecided action can need it. Then whoever has made the list deletes it.
 
 use std::collections::VecDeque;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
-use super::{ActionId, ContentHash, get_record, is_same_content};
+use super::{ActionId, ContentHash, get_record, hold_index::HoldIndex, is_same_content};
 use crate::{
     DeviceId, Result,
     item::PreparedWrite,
+    membership,
     system::{self, SystemKey},
     view::{ItemView, Transaction},
 };
 
 const PREDECESSORS_PREFIX: &str = SystemKey::Predecessors.get_prefix();
-/// Per key. After more refusals in a row, a write conflicts with the last committed one.
+/// Per key. The lists of the listed actions name the earlier ones.
 pub const MAX_PREDECESSORS: usize = 16;
 /// Below the length at which a device truncates the predecessors of one key.
 const MIN_RETAINED_LENGTH: usize = 8;
@@ -58,18 +59,53 @@ impl Predecessors {
 
     /// Call it after the decision on `id` is written.
     pub(crate) fn delete(transaction: &mut dyn Transaction, id: &ActionId) -> Result<()> {
-        let is_unneeded = Self::load(transaction, id)?.is_some()
-            && !Self::are_retained(transaction, id)?
-            && transaction.get_versions(&id.build_key(SystemKey::SuccessWrites.get_prefix()))?.is_absent();
-        if is_unneeded { Self::delete_retained(transaction, id) } else { Ok(()) }
+        let Some(predecessors) = Self::load(transaction, id)? else { return Ok(()) };
+        if !transaction.get_versions(&id.build_key(SystemKey::SuccessWrites.get_prefix()))?.is_absent() {
+            return Ok(());
+        }
+        if !Self::are_retained(transaction, id)? {
+            Self::delete_retained(transaction, id)?;
+        }
+        if predecessors.is_long() && !transaction.is_device() && !has_store(transaction, id.device)? {
+            Self::release_retained(transaction, id.device)?;
+        }
+        Ok(())
+    }
+
+    fn is_long(&self) -> bool {
+        self.0.len() >= MIN_RETAINED_LENGTH
     }
 
     /// Reports whether `id` is refused, and a later action may still need its predecessors.
     pub fn are_retained(view: &mut dyn ItemView, id: &ActionId) -> Result<bool> {
-        Ok(Self::load(view, id)?.is_some_and(|predecessors| predecessors.0.len() >= MIN_RETAINED_LENGTH)
-            && get_record(view, id)?.is_some_and(|record| record.get_commit().is_none())
-            // No device would delete a list that the gate has made.
-            && view.get_item(&id.build_key(PREDECESSORS_PREFIX))?.versions.iter().any(|live| live.device != DeviceId::CLOUD))
+        Ok(Self::load(view, id)?.is_some_and(|predecessors| predecessors.is_long())
+            && get_record(view, id)?.is_some_and(|record| record.get_commit().is_none()))
+    }
+
+    /// Deletes the retained lists of `submitter`, unless an action that may still write has a long one.
+    fn release_retained(transaction: &mut dyn Transaction, submitter: DeviceId) -> Result<()> {
+        let is_needed = |view: &mut dyn ItemView, id: &ActionId| -> Result<bool> {
+            Ok(id.device == submitter
+                && Self::load(view, id)?.is_some_and(|predecessors| predecessors.is_long())
+                && get_record(view, id)?.is_none_or(|record| record.get_commit().is_some()))
+        };
+        // Within a backlog, this ends at the latest action.
+        for (id, _) in HoldIndex::load(transaction)?.0.iter().rev() {
+            if is_needed(transaction, id)? {
+                return Ok(());
+            }
+        }
+        let items = transaction.list_items(PREDECESSORS_PREFIX, None, usize::MAX)?;
+        let mut retained = Vec::new();
+        for id in items.iter().filter_map(|item| ActionId::parse_prefixed_key(PREDECESSORS_PREFIX, &item.key)) {
+            if is_needed(transaction, &id)? {
+                return Ok(());
+            }
+            if id.device == submitter && Self::are_retained(transaction, &id)? {
+                retained.push(id);
+            }
+        }
+        retained.iter().try_for_each(|id| Self::delete_retained(transaction, id))
     }
 
     pub fn delete_retained(transaction: &mut dyn Transaction, id: &ActionId) -> Result<()> {
@@ -119,4 +155,8 @@ impl Predecessors {
         }
         Ok(())
     }
+}
+
+fn has_store(view: &mut dyn ItemView, device: DeviceId) -> Result<bool> {
+    Ok(membership::get_device(view, device)?.is_some_and(|record| record.get_principal().has_store()))
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use homestate_core::{
     Version,
-    contract::{self, ActionId, ActionRecord, MAX_OVERWRITES, Overwrites, Submission, is_same_content},
+    contract::{self, ActionId, ActionRecord, Overwrites, Submission, is_same_content},
     token::has_seen,
     view::ItemView,
 };
@@ -60,8 +60,7 @@ pub(crate) fn declare_overwrites<'a>(
     let (caller, mut overwrites) = (Submitter::from_transaction(transaction), Overwrites::default());
     for key in keys {
         for early in early_writes.0.get(key).into_iter().flatten().rev().take(MAX_OVERWRITTEN_COMMITS) {
-            if overwrites.0.len() < MAX_OVERWRITES
-                && early.version.sequence > transaction.get_highest_sequence(early.version.actor)?
+            if early.version.sequence > transaction.get_highest_sequence(early.version.actor)?
                 && ((caller.is_some() && early.submitter == caller)
                     || is_own_action(transaction, key, &early.request_id)?)
             {

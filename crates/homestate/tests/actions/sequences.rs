@@ -384,3 +384,41 @@ fn claim_does_not_bring_back_an_erased_success_write() {
     (0..2).for_each(|_| world.sync_all());
     assert_eq!(["health/visit", "calendar"].map(|key| get_values(&world, PHONE, key).len()), [0, 1]);
 }
+
+#[test]
+fn success_ahead_of_the_download_replaces_the_commits_writes_of_many_keys() {
+    let mut world = World::create_with_shares([0; 3]);
+    world.connect(LAPTOP);
+    let build_all = |value| (0..600).flat_map(|index| build_writes(&format!("guest/{index}"), value)).collect();
+    let (writes, writes_on_success) = (build_all("sending"), build_all("sent"));
+    let action = Action { writes, writes_on_success, ..plan_step(&world, "book", "invite", &[]) };
+    world.get_store(LAPTOP).submit_action(action).unwrap();
+    let has_run = (0..10).any(|_| {
+        let mut messages = world.take_cloud_messages(LAPTOP);
+        messages.retain(|message| !message.is_download());
+        world.step_device(LAPTOP, messages);
+        world.run_effects(LAPTOP)
+    });
+    assert!(has_run, "{:?}", world.get_status(LAPTOP, "invite"));
+    world.disconnect(LAPTOP);
+    (0..2).for_each(|_| world.sync_all());
+    (0..600).for_each(|index| assert_eq!(get_values(&world, PHONE, &format!("guest/{index}")), ["sent"], "{index}"));
+    assert_eq!(world.log.list_items(homestate_core::contract::OVERWRITES_PREFIX, None, 1).unwrap(), []);
+}
+
+#[test]
+fn the_gate_deletes_the_predecessors_of_the_services_refused_actions() {
+    let mut world = World::create();
+    let (reads, fresh_from) =
+        (vec![world.get_store(LAPTOP).get("rule").unwrap().token], vec![world.get_store(WATCH).get_principal().device]);
+    for index in 0..=40 {
+        let reads = if index % 40 == 0 { Vec::new() } else { reads.clone() };
+        let (writes, fresh_from) = (build_writes("seat", &index.to_string()), fresh_from.clone());
+        let action = Action { reads, writes, fresh_from, ..Action::new(index.to_string(), "book") };
+        world.send_request(Request::SubmitAction(action)).unwrap();
+    }
+    world.put_from_cloud("rule", "changed");
+    (0..2).for_each(|_| world.sync_all());
+    assert_eq!(get_values(&world, PHONE, "seat"), ["40"]);
+    assert_eq!(world.log.list_items("\0predecessors/", None, 1).unwrap(), []);
+}

@@ -25,7 +25,7 @@ has one rule for each identity, in `store/caller/basis.rs`.
 | A file of their own, synced | Undone at first, because a `get` went from 0 disk syncs to 4. [Chosen](bugs/lost-command-read-allows-overwrite.md) in the end |
 | The same, unsynced, with checksums | Undone: a power loss dropped reads, and a later command then overwrote |
 
-The file has one row for each key or prefix that a command has shown, and evicts none. A command writes its row after its output. The commands' own
+The file has one row for each key or prefix that a command has shown, and evicts none. A command writes its row after its output, and a key's first row [before it](bugs/piped-listing-allows-unread-overwrite.md). The commands' own
 writes were first entries of the store's authorship table, which [slowed an import fivefold](bugs/list-makes-import-slow-and-large.md).
 
 Cost against 0.4.0, from 3 alternating runs of debug builds on a loaded machine. The build includes the stage's other changes.

@@ -1,6 +1,7 @@
 //! The `homestate` binary. Exit codes: 0 success or committed, 1 error, 2 usage, 3 held, 4 refused.
 
 mod commands;
+mod contention;
 mod daemon;
 #[cfg(feature = "server")]
 mod demo;

@@ -6,7 +6,7 @@ use std::{
 };
 
 use homestate::Caller;
-use homestate_core::token::{Coverage, ReadToken, Selector};
+use homestate_core::token::ReadToken;
 use serde::Serialize;
 
 #[derive(Default)]
@@ -32,25 +32,38 @@ impl Output {
     }
 
     pub fn print(&self, is_json: bool) -> io::Result<()> {
-        let result = match if is_json { self.json.as_deref().unwrap_or("") } else { self.text.trim_end_matches('\n') } {
-            "" => Ok(()),
-            content => writeln!(io::stdout().lock(), "{content}"),
-        };
-        self.reads
-            .iter()
-            .for_each(|(directory, tokens)| record_reads(directory, tokens, result.is_ok(), self.is_empty_listing));
-        result
+        let reads = self
+            .reads
+            .as_ref()
+            .map(|(directory, tokens)| PendingReads::begin(directory, tokens, self.is_empty_listing));
+        match if is_json { self.json.as_deref().unwrap_or("") } else { self.text.trim_end_matches('\n') } {
+            "" => {}
+            content => writeln!(io::stdout().lock(), "{content}")?,
+        }
+        reads.into_iter().for_each(PendingReads::record);
+        Ok(())
     }
 }
 
-/// Unless `is_printed`, a listing counts only as begun, because its reader may have had a part of it.
-pub fn record_reads(directory: &Path, tokens: &[ReadToken], is_printed: bool, is_empty: bool) {
-    let convert = |token: &ReadToken| match token.read.selector {
-        _ if is_printed => Some(token.clone()),
-        Selector::Prefix(_) => Some(token.clone().with_coverage(Coverage::NoItems)),
-        Selector::Key { .. } => None,
-    };
-    Caller::for_commands(directory).record_shown_reads(&Vec::from_iter(tokens.iter().filter_map(convert)), is_empty);
+/// The reads of an output that is not printed whole yet. Its reader may run a write after any line.
+pub struct PendingReads<'a> {
+    caller: Caller,
+    tokens: &'a [ReadToken],
+    is_empty: bool,
+}
+
+impl<'a> PendingReads<'a> {
+    /// Call it before the first byte is printed. See [`Caller::begin_reads`].
+    pub fn begin(directory: &Path, tokens: &'a [ReadToken], is_empty: bool) -> Self {
+        let caller = Caller::for_commands(directory);
+        caller.begin_reads(tokens, is_empty);
+        Self { caller, tokens, is_empty }
+    }
+
+    /// Call it after the last byte is printed.
+    pub fn record(self) {
+        self.caller.record_shown_reads(self.tokens, self.is_empty);
+    }
 }
 
 /// Escapes the control characters of stored text, so that it cannot drive the terminal.

@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Result, bail};
 use clap::{Args, CommandFactory, error::ErrorKind};
 use futures::StreamExt;
-use homestate::{Device, Options};
+use homestate::{Caller, Device, Options};
 use homestate_api::{
     ActionStatus, Backend, CloseEffectStream, DEFAULT_SYNC_TIMEOUT_S, ErrorCode, ExplainAction, FinishEffect,
     GetActionStatus, GroupStatus, List, ListDevices, LocalBackend, MAX_PAGE_ITEMS, Operation, StreamEffects,
@@ -19,6 +19,7 @@ use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
+    contention::{announce_wait, wait_for_contention},
     daemon::{DaemonClient, Endpoint, reserve_files},
     exec::EffectCommand,
     signals::ExitDeferral,
@@ -55,6 +56,7 @@ pub fn open_backend(directory: &Path, accept_loss: bool) -> homestate::Result<Lo
     // The handle serves many callers, and one's read must not change another's write.
     let device = Device::open(directory, Options { max_remembered_reads: 0, accept_loss, ..Options::default() })?;
     reserve_files(directory);
+    Caller::reserve_command_files(directory);
     Ok(LocalBackend::new(device))
 }
 
@@ -107,13 +109,14 @@ impl Target {
 
     /// The process that has the store locked may be a daemon that has not published its endpoint yet.
     pub fn open_for_repair(directory: &Path, accept_loss: bool) -> Result<Self> {
-        let deadline = Instant::now() + LOCK_TIMEOUT;
+        let (deadline, mut wait_lock) = (Instant::now() + LOCK_TIMEOUT, None);
         loop {
             if let Some(endpoint) = Endpoint::find(directory)? {
                 return Ok(Self::Daemon(DaemonClient::new(&endpoint).into()));
             }
             match open_backend(directory, accept_loss) {
                 Err(homestate::Error::Locked { .. }) if Instant::now() < deadline => {
+                    wait_lock = wait_lock.or_else(|| announce_wait(directory));
                     std::thread::sleep(LOCK_RETRY_INTERVAL)
                 }
                 result => return Ok(Self::Local(result?.with_command())),
@@ -123,6 +126,12 @@ impl Target {
 
     pub async fn call<O: Operation>(&self, operation: O) -> homestate_api::Result<O::Response> {
         match self {
+            // A session's requests have no user who could end them.
+            Self::Local(backend) if !backend.get_caller().is_command() => tokio::select! {
+                biased;
+                response = backend.call(operation) => response,
+                error = wait_for_contention(backend.get_device()) => Err(error),
+            },
             Self::Local(backend) => backend.call(operation).await,
             Self::Daemon(client) => client.call(operation).await,
         }

@@ -76,9 +76,7 @@ pub async fn run_command(command: DeviceCommand, is_json: bool) -> Result<Output
             erasure::run_member_command(group.arguments.command, &Target::open_as_approver(&group.directory)?).await
         }
         DeviceCommand::Import(import) => transfer::run_import(import.arguments, &import.directory).await,
-        DeviceCommand::Export(export) => {
-            transfer::run_export(export.arguments.scope, &Target::open(&export.directory)?).await
-        }
+        DeviceCommand::Export(export) => transfer::run_export(export.arguments.scope, &export.directory).await,
         DeviceCommand::Sync(sync) => store::run_sync(sync.arguments, &sync.directory).await,
         DeviceCommand::Serve(serve) => daemon::run_daemon(serve.arguments, serve.directory.get_path(), is_json).await,
         DeviceCommand::Console(directory) => daemon::describe_console(directory.get_path()),

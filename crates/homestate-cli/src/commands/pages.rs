@@ -12,7 +12,7 @@ use serde::Serialize;
 
 use crate::{
     logging::print_line,
-    output::{Output, record_reads},
+    output::{Output, PendingReads},
     target::{DirectoryArgs, Target},
 };
 
@@ -54,7 +54,6 @@ pub async fn print_pages<P: Page, O: Operation<Response = P>>(
         output.is_empty_listing = text.is_empty();
         return Ok(output.with_reads(directory.get_path(), reads));
     }
-    record_reads(directory.get_path(), &reads, false, false);
     let mut separator = opening.as_str();
     let result = loop {
         let mut bytes = Vec::new();
@@ -66,8 +65,9 @@ pub async fn print_pages<P: Page, O: Operation<Response = P>>(
                 bytes.extend(P::format_entry(&entry).as_bytes());
             }
         }
+        let pending_reads = PendingReads::begin(directory.get_path(), &reads, false);
         write_output(bytes, &mut target).await?;
-        record_reads(directory.get_path(), &reads, true, false);
+        pending_reads.record();
         let Some(cursor) = next_page else { break Ok(serde_json::to_string(&page)?) };
         match read_page(&mut target, Some(cursor)).await {
             Ok(next) => page = next,

@@ -8,6 +8,7 @@ use std::{
 use anyhow::{Context, Result};
 use clap::Args;
 use futures::TryStreamExt;
+use homestate::Caller;
 use tempfile::SpooledTempFile;
 
 use crate::{
@@ -76,28 +77,32 @@ pub(super) fn report_omitted_scopes(names: &[String]) {
     }
 }
 
-pub async fn run_export(scope: Option<String>, target: &Target) -> Result<Output> {
+pub async fn run_export(scope: Option<String>, directory: &DirectoryArgs) -> Result<Output> {
+    let (target, caller) = (Target::open(directory)?, Caller::for_commands(directory.get_path()));
     let mut output = BufWriter::with_capacity(CHUNK_BYTES, io::stdout());
-    match target {
+    let tokens = match &target {
         Target::Daemon(client) => {
-            let (omitted_scopes, mut chunks) = client.export_lines(scope.as_deref()).await?;
+            // The daemon has begun the reads.
+            let (omitted_scopes, tokens, mut chunks) = client.export_lines(scope.as_deref()).await?;
             report_omitted_scopes(&omitted_scopes);
             while let Some(chunk) = chunks.try_next().await? {
                 output.write_all(&chunk)?;
             }
+            tokens
         }
         Target::Local(backend) => {
             let device = backend.get_device();
             if scope.is_none() {
                 report_omitted_scopes(&device.list_own_scopes()?);
             }
-            let tokens = device.export_scope(scope.as_deref(), &mut output).map_err(|error| match error {
+            let begin_reads = |tokens: &[_]| caller.begin_reads(tokens, false);
+            device.export_scope(scope.as_deref(), &mut output, begin_reads).map_err(|error| match error {
                 homestate::Error::Io(error) => anyhow::Error::from(error),
                 other => other.into(),
-            })?;
-            backend.get_caller().record_reads(&tokens);
+            })?
         }
-    }
+    };
     output.flush()?;
+    caller.record_reads(&tokens);
     Ok(Output::default())
 }

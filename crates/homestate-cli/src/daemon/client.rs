@@ -79,16 +79,20 @@ impl DaemonClient {
         .await
     }
 
-    /// Returns the names of the scopes that the export omits, and its lines.
+    /// Returns the names of the scopes that the export omits, its reads and its lines.
     pub async fn export_lines(
         &self,
         scope: Option<&str>,
-    ) -> Result<(Vec<String>, impl Stream<Item = Result<Bytes>> + Unpin + use<>)> {
+    ) -> Result<(Vec<String>, Vec<homestate_core::token::ReadToken>, impl Stream<Item = Result<Bytes>> + Unpin + use<>)>
+    {
         let response = self.fetch_response(Method::GET, &add_scope("export", scope)?, Body::empty()).await?;
         let header = response.headers().get(super::transfer::OMITTED_SCOPES_HEADER).map(|value| value.as_bytes());
         let parameters: Vec<(String, String)> =
             serde_urlencoded::from_bytes(header.unwrap_or_default()).map_err(build_transport_error)?;
-        Ok((parameters.into_iter().map(|(_, name)| name).collect(), self.read_chunks(response.into_body())))
+        let header =
+            response.headers().get(super::transfer::COMMAND_READS_HEADER).and_then(|value| value.to_str().ok());
+        let tokens = header.unwrap_or_default().split_whitespace().map(str::parse).collect::<Result<_, _>>()?;
+        Ok((parameters.into_iter().map(|(_, name)| name).collect(), tokens, self.read_chunks(response.into_body())))
     }
 
     /// Registers the caller as an effect handler before it returns. The deadlines are by the clock of this process.

@@ -15,6 +15,7 @@ use axum::{
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use homestate_api::{Error, ErrorCode, Imported, Result, input::copy_text};
+use homestate_core::token::ReadToken;
 use tempfile::SpooledTempFile;
 use tokio::{sync::mpsc, task::block_in_place, time::timeout};
 use tokio_stream::wrappers::ReceiverStream;
@@ -24,6 +25,10 @@ use crate::input::{CHUNK_BYTES, create_spool};
 
 /// Has `scope=NAME`, as in a query, for each scope of the member that an export of the default scope omits.
 pub(super) const OMITTED_SCOPES_HEADER: &str = "homestate-omitted-scopes";
+/// Has an export's tokens, separated by spaces, for a command. Only that knows whether it has printed the lines.
+pub(super) const COMMAND_READS_HEADER: &str = "homestate-command-reads";
+/// An omitted token stays a begun read. The client's limit on headers is above 400 KiB.
+const MAX_COMMAND_READS_BYTES: usize = 256 << 10;
 const MAX_IMPORT_BYTES: usize = 1 << 30;
 const IMPORT_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_QUEUED_CHUNKS: usize = 4;
@@ -160,13 +165,19 @@ pub async fn export_lines(CallerBackend(backend): CallerBackend, uri: Uri) -> Re
     let omitted_scopes = serde_urlencoded::to_string(Vec::from_iter(omitted_scopes.iter().map(|name| ("scope", name))))
         .map_err(|error| Error::new(ErrorCode::Internal, error))?;
     let ((sender, mut receiver), caller) = (mpsc::channel(MAX_QUEUED_CHUNKS), backend.get_caller());
+    let (reads_sender, command_reads) = std::sync::mpsc::channel();
     let export = tokio::task::spawn_blocking(move || {
         let directory = backend.get_device().get_directory().unwrap_or(Path::new(".")).to_owned();
         let spool = Some(create_spool(&directory));
         let mut output = ChunkSender { sender, spool, spooled_bytes: 0, directory, remaining_wait: MAX_EXPORT_WAIT };
         let build_spool_error = |error| Error::new(ErrorCode::Internal, format!("cannot send the export: {error}"));
-        let result =
-            backend.get_device().export_scope(scope.as_deref(), BufWriter::with_capacity(CHUNK_BYTES, &mut output));
+        let begin_reads = |tokens: &[ReadToken]| {
+            let caller = backend.get_caller();
+            caller.begin_reads(tokens, false);
+            let _ = reads_sender.send(caller.is_command().then(|| format_command_reads(tokens)));
+        };
+        let writer = BufWriter::with_capacity(CHUNK_BYTES, &mut output);
+        let result = backend.get_device().export_scope(scope.as_deref(), writer, begin_reads);
         let result = result
             .map_err(Error::from)
             .and_then(|tokens| output.send_spool().map(|()| tokens).map_err(build_spool_error));
@@ -176,10 +187,21 @@ pub async fn export_lines(CallerBackend(backend): CallerBackend, uri: Uri) -> Re
     let first_chunk = receiver.recv().await.transpose()?;
     let end = async move {
         let tokens = export.await.map_err(|error| Error::new(ErrorCode::Internal, error))?;
-        caller.record_reads(&tokens.unwrap_or_default());
+        caller.record_reads(&tokens.filter(|_| caller.remembers_responses()).unwrap_or_default());
         Ok(Bytes::new())
     };
     let chunks = stream::iter(first_chunk.map(Ok)).chain(ReceiverStream::new(receiver)).chain(stream::once(end));
     let omitted_header = (!omitted_scopes.is_empty()).then_some([(OMITTED_SCOPES_HEADER, omitted_scopes)]);
-    Ok(([(header::CONTENT_TYPE, "application/jsonl")], omitted_header, Body::from_stream(chunks)).into_response())
+    let reads_header = command_reads.try_recv().ok().flatten().map(|text| [(COMMAND_READS_HEADER, text)]);
+    let content_type = [(header::CONTENT_TYPE, "application/jsonl")];
+    Ok((content_type, omitted_header, reads_header, Body::from_stream(chunks)).into_response())
+}
+
+fn format_command_reads(tokens: &[ReadToken]) -> String {
+    let mut byte_count = 0;
+    let has_room = |text: &String| {
+        byte_count += text.len();
+        byte_count <= MAX_COMMAND_READS_BYTES
+    };
+    tokens.iter().map(|token| format!("{token} ")).take_while(has_room).collect()
 }

@@ -6,6 +6,7 @@
 
 use std::{
     collections::{BTreeMap, HashMap, HashSet, VecDeque},
+    ops::Range,
     sync::Arc,
 };
 
@@ -16,6 +17,7 @@ use homestate_api::{
 use homestate_core::{
     Knowledge, Version,
     contract::ActionWrite,
+    delegation::Delegation,
     scope::ScopeId,
     token::{Coverage, Read, ReadPoint, ReadToken, Selector, is_under_prefix},
 };
@@ -40,6 +42,9 @@ pub type ReadId = (String, bool);
 pub struct ReadLog {
     pub names: NameTable,
     declared: BTreeMap<ReadId, ReadToken>,
+    /// The reads that actions have declared, each with the numbers of the snapshots that have it, oldest first.
+    snapshots: BTreeMap<ReadId, Vec<(Range<u64>, ReadToken)>>,
+    snapshot_count: u64,
     /// The latest read of each key, by any tool. A write supersedes exactly that.
     item_tokens: HashMap<String, ReadToken>,
     /// By request id, the keys of the model's actions whose writes may still appear.
@@ -176,15 +181,37 @@ impl ReadLog {
         self.declared.iter().any(|(id, token)| covers_key(id, key) && token.read.coverage == Coverage::AllItems)
     }
 
-    /// Returns the declared reads, and the model's last sight of each other key that `action` would overwrite. It omits
+    /// Saves the declared reads, and returns the number with which [`Self::iter_snapshot`] finds them.
+    pub fn save_snapshot(&mut self) -> u64 {
+        let number = self.snapshot_count;
+        self.snapshot_count += 1;
+        // Only the server declares the model's rights.
+        for (id, token) in self.declared.iter().filter(|(_, token)| !Delegation::is_declaration(&token.read)) {
+            let tokens = self.snapshots.entry(id.clone()).or_default();
+            match tokens.last_mut().filter(|(numbers, last)| numbers.end == number && last == token) {
+                Some((numbers, _)) => numbers.end += 1,
+                None => tokens.push((number..number + 1, token.clone())),
+            }
+        }
+        number
+    }
+
+    pub fn iter_snapshot(&self, number: u64) -> impl Iterator<Item = &ReadToken> {
+        self.snapshots.values().filter_map(move |tokens| {
+            let (numbers, token) = tokens.get(tokens.partition_point(|(numbers, _)| numbers.end <= number))?;
+            numbers.contains(&number).then_some(token)
+        })
+    }
+
+    /// Returns the model's last sight of each key that `action` would overwrite and no declared read covers. It omits
     /// a sight that an unfinished action of the model would make stale, unless that sight is of a conflict.
-    pub fn list_tokens(&self, action: &Action) -> Vec<ReadToken> {
+    pub fn list_undeclared_tokens(&self, action: &Action) -> Vec<ReadToken> {
         let known_keys = self.iter_written_keys(action).filter_map(|key| self.item_tokens.get_key_value(&key));
         let expected_keys: HashSet<&String> = self.expected_writes.values().flatten().collect();
         let undeclared = known_keys
             .filter(|(key, token)| !self.is_declared(key) && (token.read.is_flagged || !expected_keys.contains(key)))
             .map(|(_, token)| token);
-        self.declared.values().chain(undeclared).cloned().collect()
+        undeclared.cloned().collect()
     }
 
     /// Iterates over the stored keys of [`Action::iter_writes`].
@@ -359,5 +386,29 @@ fn get_versions(token: &ReadToken) -> &[Version] {
     match &token.read.selector {
         Selector::Key { versions, .. } => versions,
         Selector::Prefix(_) => &[],
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn snapshots_share_their_unchanged_reads_and_keep_the_replaced_ones() {
+        let (mut log, build_token) =
+            (ReadLog::default(), |prefix, is_flagged| ReadToken::for_prefix(prefix, is_flagged, Knowledge::default()));
+        let mut expected = Vec::new();
+        ["rule/seat/", "trip/"].into_iter().for_each(|prefix| log.declare_read(build_token(prefix, false)));
+        for number in 0..100 {
+            match number {
+                20 => log.declare_read(build_token("trip/", true)),
+                40 => log.drop_covered_reads("rule/", &HashMap::new()),
+                60 => log.declare_read(build_token("rule/seat/", false)),
+                _ => {}
+            }
+            expected.push((log.save_snapshot(), Vec::from_iter(log.declared.values().cloned())));
+        }
+        expected.iter().for_each(|(number, tokens)| assert!(log.iter_snapshot(*number).eq(tokens), "{number}"));
+        assert_eq!(log.snapshots.values().map(Vec::len).sum::<usize>(), 4);
     }
 }

@@ -11,6 +11,7 @@ use homestate_api::*;
 use homestate_core::{
     contract::{ActionWrite, Executor},
     delegation::Delegation,
+    limits::MAX_READS_PER_ACTION,
     token::{Coverage, ReadToken},
 };
 use serde::Serialize;
@@ -26,6 +27,7 @@ use super::{
     scopes::{ScopeLimit, ScopedName},
 };
 use crate::{
+    contention::is_contention,
     exec::EffectCommand,
     target::{Target, build_action_filter},
 };
@@ -76,6 +78,9 @@ impl WriteMode {
 struct Attachment {
     /// Of the action as the model stated it.
     action_hash: u64,
+    /// Of the declared reads, which the actions share. See [`ReadLog::save_snapshot`].
+    snapshot_number: u64,
+    /// The other reads.
     reads: Vec<ReadToken>,
     /// Replaces [`Executor::Default`].
     default_executor: Executor,
@@ -304,7 +309,10 @@ impl Session {
             session: None,
             session_reads,
         };
-        let result = target.submit_action(request, self.effect_command.clone()).await;
+        let mut result = target.submit_action(request.clone(), self.effect_command.clone()).await;
+        if result.as_ref().is_err_and(is_contention) {
+            result = target.submit_action(SubmitAction { offline: true, ..request }, self.effect_command.clone()).await;
+        }
         let statuses = self.finish_submission(target, submitted, result.map(|status| vec![status])).await?;
         Ok(statuses.into_iter().next().expect("each action has a status"))
     }
@@ -326,7 +334,10 @@ impl Session {
             session: None,
             session_reads,
         };
-        let result = target.submit_group(request, self.effect_command.clone()).await;
+        let mut result = target.submit_group(request.clone(), self.effect_command.clone()).await;
+        if result.as_ref().is_err_and(is_contention) {
+            result = target.submit_group(SubmitGroup { offline: true, ..request }, self.effect_command.clone()).await;
+        }
         let state = result.as_ref().map_or(ActionState::Held, |status| status.state);
         let actions = self.finish_submission(target, submitted, result.map(|status| status.actions)).await?;
         Ok(PresentedGroup { group_id, state, actions })
@@ -439,6 +450,7 @@ impl Session {
                 let default_executor = if uses_handler { Executor::Device } else { Executor::Default };
                 Attachment {
                     action_hash,
+                    snapshot_number: self.reads.save_snapshot(),
                     reads: self.list_attached_reads(target, &action).await?,
                     default_executor,
                     checked_reads,
@@ -449,7 +461,13 @@ impl Session {
         if action.executor == Executor::Default {
             action.executor = attachment.default_executor;
         }
-        action.reads.extend(attachment.reads.iter().cloned());
+        action.reads.extend(self.reads.iter_snapshot(attachment.snapshot_number).chain(&attachment.reads).cloned());
+        ensure!(
+            action.reads.len() <= MAX_READS_PER_ACTION,
+            "this action would declare {} reads, and the limit is {MAX_READS_PER_ACTION}; recall a prefix, which replaces \
+             the earlier reads under it, and submit the action again",
+            action.reads.len()
+        );
         Ok((action, attachment))
     }
 
@@ -496,7 +514,7 @@ impl Session {
     }
 
     async fn list_attached_reads(&self, target: &Target, action: &Action) -> Result<Vec<ReadToken>> {
-        let mut reads = self.reads.list_tokens(action);
+        let mut reads = self.reads.list_undeclared_tokens(action);
         // Only the server declares the model's rights.
         reads.retain(|token| !Delegation::is_declaration(&token.read));
         let keys: Vec<&str> = action.iter_writes().map(|write| write.key.as_str()).collect();

@@ -39,13 +39,15 @@ impl SyncCounter {
 }
 
 #[test]
-fn a_get_command_syncs_nothing_and_a_put_command_seven_times() {
+fn a_repeated_get_command_syncs_nothing_and_a_put_command_seven_times() {
     let fixture = Fixture::start();
     let [phone] = fixture.join_owners(["phone"]);
     let counter = SyncCounter::start(&fixture, &phone);
     let run = |arguments: &[&str]| run_process(counter.build_command(&phone, arguments), b"").expect_json(0);
     // The WAL, its directory and both records, and at the close the database, its page table and the lock file.
     assert_eq!(counter.count_syncs(|| run(&["put", "seat", "aisle"])), 7);
+    // The creation of `command-reads.sqlite`, and one commit.
+    assert_eq!(counter.count_syncs(|| run(&["get", "seat"])), 6);
     assert_eq!(counter.count_syncs(|| run(&["get", "seat"])), 0);
 }
 

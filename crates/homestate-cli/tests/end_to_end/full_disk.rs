@@ -139,3 +139,30 @@ fn a_search_leaves_room_for_writes() {
         assert_eq!(output.contains("appointment"), is_found, "{output}");
     }
 }
+
+#[test]
+fn a_read_without_a_free_block_or_inode_allows_no_later_overwrite() {
+    let fixture = Fixture::start();
+    let [laptop, phone] = fixture.join_owners(["laptop", "phone"]);
+    for (key, fill_disk) in [
+        ("seat", "cat /dev/zero > disk/tmp.filler 2> /dev/null || true"),
+        ("meal", "mount -o remount,nr_inodes=64 disk; while mktemp -p disk > /dev/null 2>&1; do :; done"),
+    ] {
+        let device =
+            if key == "seat" { &laptop } else { &fixture.join_household(&fixture.household, "tablet", "owner") };
+        device.call(&["put", "other", "value"]);
+        phone.call(&["put", key, "unseen"]);
+        sync_devices(&[&phone]);
+        let script = format!(
+            r#"
+            {fill_disk}
+            "$homestate" get {key} > /dev/null
+            rm disk/tmp.*
+            "$homestate" sync > /dev/null
+            "$homestate" put {key} edited > /dev/null
+            "$homestate" get {key}"#
+        );
+        let Some(output) = run_on_small_disk(device, &script) else { return };
+        assert!(output.contains("edited") && output.contains("unseen"), "{output}");
+    }
+}

@@ -283,3 +283,18 @@ fn a_held_action_supersedes_only_the_held_writes_of_its_own_session() {
         assert_eq!(laptop.get_values(key), ["booked", "bought"]);
     }
 }
+
+#[test]
+fn a_call_that_waits_for_a_connection_releases_the_store_to_a_command() {
+    let mut fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    (1..=3).for_each(|node| fixture.cluster.kill_node(node).unwrap());
+    let agent = Agent::connect(&laptop);
+    // This lock is what a waiting command holds, without its timeout.
+    let directory = std::fs::File::open(&laptop.directory).unwrap();
+    directory.lock_shared().unwrap();
+    assert_eq!(agent.call_tool("submit_action", json!({ "request_id": "trip", "kind": "book" }))["state"], "held");
+    let error = agent.call_tool("sync", json!({}))["error"].to_string();
+    assert!(error.contains("another process waits for the store"), "{error}");
+    assert_eq!(laptop.run(&["action", "status", "trip"]).exit_code, Some(3));
+}

@@ -112,13 +112,19 @@ impl Store {
     }
 
     /// Exports the [`KeptWrites`] that have the name `scope`, or else that scope, as [`Self::export_with_tokens`].
+    /// `on_start` gets the tokens before `output` gets a line.
     #[doc(hidden)]
-    pub fn export_scope(&self, scope: Option<&str>, output: impl io::Write) -> Result<Vec<ReadToken>> {
+    pub fn export_scope(
+        &self,
+        scope: Option<&str>,
+        output: impl io::Write,
+        on_start: impl Fn(&[ReadToken]),
+    ) -> Result<Vec<ReadToken>> {
         match scope {
             Some(name) if self.list_kept_writes()?.iter().any(|kept| kept.scope == name) => {
                 self.export_kept_writes(name, output).map(|_| Vec::new())
             }
-            _ => self.open_scope(scope)?.export_with_tokens(output).map(|(_, tokens)| tokens),
+            _ => self.open_scope(scope)?.export_snapshot(output, on_start).map(|(_, tokens)| tokens),
         }
     }
 

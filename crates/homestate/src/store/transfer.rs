@@ -124,8 +124,10 @@ impl Store {
 
     /// As [`Self::export`]. It is a read of every item by `caller`, or by this handle if that is `None`.
     pub fn export_as(&self, caller: Option<Arc<Caller>>, output: impl io::Write) -> Result<u64> {
-        let (line_count, tokens) = self.export_with_tokens(output)?;
-        caller.as_deref().unwrap_or(&self.caller).record_reads(&tokens);
+        let caller = caller.as_deref().unwrap_or(&self.caller);
+        let (line_count, tokens) =
+            self.open_scope(None)?.export_snapshot(output, |tokens| caller.begin_reads(tokens, false))?;
+        caller.record_reads(&tokens);
         Ok(line_count)
     }
 
@@ -140,13 +142,23 @@ impl ScopedStore<'_> {
     /// As [`Store::export`]. It fails after the last line if it has omitted a value that fails authentication, or if
     /// the store is a leaf that lacks this named scope.
     pub fn export(&self, output: impl io::Write) -> Result<u64> {
-        let (line_count, tokens) = self.export_with_tokens(output)?;
+        let (line_count, tokens) =
+            self.export_snapshot(output, |tokens| self.store.caller.begin_reads(tokens, false))?;
         self.store.caller.record_reads(&tokens);
         Ok(line_count)
     }
 
     /// As [`Store::export_with_tokens`].
-    pub fn export_with_tokens(&self, mut output: impl io::Write) -> Result<(u64, Vec<ReadToken>)> {
+    pub fn export_with_tokens(&self, output: impl io::Write) -> Result<(u64, Vec<ReadToken>)> {
+        self.export_snapshot(output, |_| {})
+    }
+
+    /// `on_start` gets the tokens before `output` gets a line.
+    pub(super) fn export_snapshot(
+        &self,
+        mut output: impl io::Write,
+        on_start: impl Fn(&[ReadToken]),
+    ) -> Result<(u64, Vec<ReadToken>)> {
         let (scope, prefix) = (self.scope, &self.scope.encode_prefix("")?);
         let scope_name = scope.get_id().map(|id| self.find_scope_name(id)).transpose()?;
         let (mut line_count, mut unreadable_count) = (0, 0);
@@ -159,13 +171,17 @@ impl ScopedStore<'_> {
         };
         let (tokens, salvaged) = self.store.read_snapshot(|transaction| {
             if let Some(mut salvaged) = read_salvaged_items(transaction)? {
+                let tokens = vec![ReadToken::for_prefix(prefix, false, Knowledge::default())];
+                on_start(&tokens);
                 salvaged.items.drain(..).try_for_each(&mut write_item)?;
-                return Ok((vec![ReadToken::for_prefix(prefix, false, Knowledge::default())], Some(salvaged)));
+                return Ok((tokens, Some(salvaged)));
             }
             transaction.read_ahead = Some(Default::default());
             let leaf = super::leaf::LeafState::load(transaction)?;
             let prefixes = leaf.as_ref().map_or_else(|| vec![prefix.clone()], |leaf| leaf.list_held_prefixes(prefix));
-            let tokens = prefixes.iter().map(|prefix| transaction.get_prefix_token(prefix)).collect::<Result<_>>()?;
+            let tokens =
+                prefixes.iter().map(|prefix| transaction.get_prefix_token(prefix)).collect::<Result<Vec<_>>>()?;
+            on_start(&tokens);
             // A leaf's own unsent write stays exportable after it has unsubscribed. An erased store has only unsent writes.
             let is_own = |item: &Item| item.versions.iter().any(|live| live.device == self.store.principal.device);
             visit_sorted_items(transaction, scope, prefix, |item| {

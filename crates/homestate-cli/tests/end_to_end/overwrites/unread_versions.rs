@@ -249,3 +249,84 @@ fn a_put_between_the_snapshot_and_the_end_of_a_read_is_the_commands_own() {
     laptop.call(&["put", "seat", "edited"]);
     assert_eq!(laptop.get_values("seat"), ["edited"]);
 }
+
+/// Imports 900 keys under `prefix`, whose lines exceed a pipe's buffer.
+fn import_long_listing(device: &Device, prefix: &str) {
+    let value = format!("old {}", "x".repeat(300));
+    let lines = (0..900).map(|index| json!({ "key": format!("{prefix}{index:03}"), "value": value }).to_string());
+    device.run_with_input(&["import", "-"], String::from_iter(lines)).expect_json(0);
+}
+
+/// Returns the command `arguments` once it has printed one byte.
+fn start_blocked_read(device: &Device, arguments: &[&str]) -> Process {
+    let mut read = Process(device.build_command(PROGRAM).args(arguments).stdout(Stdio::piped()).spawn().unwrap());
+    read.0.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    read
+}
+
+#[test]
+fn a_put_during_or_after_a_partly_printed_read_keeps_a_later_version() {
+    let fixture = Fixture::start();
+    let [phone, laptop, tablet] = fixture.join_owners(["phone", "laptop", "tablet"]);
+    let reads: [(&Device, &[&str]); 4] = [
+        (&laptop, &["list", "0/"]),
+        (&laptop, &["search", "old", "--prefix", "1/", "--limit", "900"]),
+        (&laptop, &["export"]),
+        (&tablet, &["export"]),
+    ];
+    let _daemon = laptop.start_daemon(&[]);
+    for (index, (device, arguments)) in reads.into_iter().enumerate() {
+        let key = &format!("{index}/000");
+        import_long_listing(&phone, &format!("{index}/"));
+        sync_devices(&[&phone, device]);
+        // The tablet has no daemon, so its read is killed here.
+        let _read = Some(start_blocked_read(device, arguments)).filter(|_| index < 3);
+        put_and_sync(&phone, key, "unseen");
+        sync_devices(&[device]);
+        device.call(&["put", key, "edited"]);
+        assert_eq!(device.get_values(key), ["edited", "unseen"], "{index}");
+    }
+}
+
+#[test]
+fn a_later_read_that_is_not_printed_whole_allows_no_overwrite() {
+    let fixture = Fixture::start();
+    let [phone, laptop] = fixture.join_owners(["phone", "laptop"]);
+    let _daemon = laptop.start_daemon(&[]);
+    laptop.call(&["get", "seat"]);
+    put_and_sync(&phone, "seat", "unseen");
+    sync_devices(&[&laptop]);
+    let output = std::fs::File::create("/dev/full").unwrap();
+    assert_eq!(laptop.build_command(PROGRAM).arg("export").stdout(output).output().unwrap().status.code(), Some(1));
+    laptop.call(&["put", "seat", "edited"]);
+
+    ["trip/a/", "trip/b/"].iter().for_each(|prefix| import_long_listing(&laptop, prefix));
+    sync_devices(&[&laptop, &phone]);
+    drop(start_blocked_read(&laptop, &["list", "trip/b/"]));
+    put_and_sync(&phone, "trip/b/000", "unseen");
+    sync_devices(&[&laptop]);
+    drop(start_blocked_read(&laptop, &["list", "trip/"]));
+    laptop.call(&["put", "trip/b/000", "edited"]);
+    assert_eq!(["seat", "trip/b/000"].map(|key| laptop.get_values(key)), [["edited", "unseen"]; 2]);
+}
+
+#[test]
+fn a_held_action_of_the_service_supersedes_a_commit_before_any_number_of_refusals() {
+    let fixture = Fixture::start();
+    let ([phone], service) = (fixture.join_owners(["phone"]), build_client(&fixture, 0, &fixture.household));
+    let token = service.post("get", json!({ "key": "rule" }))["token"].take();
+    let submit_action = |index: usize| {
+        let mut action = build_action(&index.to_string(), "seat");
+        action["fresh_from"] = json!([phone.id]);
+        action["reads"] = if index.is_multiple_of(255) { json!([]) } else { json!([token]) };
+        service.fetch("POST", "action/submit", json!({ "action": action, "timeout_s": 0 }))
+    };
+    (0..256).for_each(|index| assert_eq!(submit_action(index).1["state"], "held"));
+    // The gate is full.
+    assert_eq!(submit_action(256).0, 503);
+    service.post("put", json!({ "key": "rule", "value": "changed" }));
+    sync_devices(&[&phone]);
+    wait_until("the last action commits", || submit_action(255).1["state"] == "committed");
+    sync_devices(&[&phone]);
+    assert_eq!(phone.get_values("seat"), ["255"]);
+}

@@ -17,10 +17,22 @@ use homestate_core::{
 };
 
 use super::{
-    Identity,
+    Caller, Identity,
     read_table::{build_key_token, build_token},
 };
 use crate::{Result, StoreTransaction};
+
+impl Caller {
+    /// Call it before the client can have any part of the reads `tokens`, if it may write before [`Self::record_reads`] or
+    /// without that. It then overwrites no later version of their keys. With `is_empty`, they have no item.
+    #[doc(hidden)]
+    pub fn begin_reads(&self, tokens: &[ReadToken], is_empty: bool) {
+        match &self.identity {
+            Identity::Commands(reads, _) => reads.lock().begin_reads(tokens, is_empty),
+            _ => self.reads.lock().begin_listings(tokens),
+        }
+    }
+}
 
 impl StoreTransaction<'_> {
     /// See [`ItemView::get_caller_basis`].
@@ -30,19 +42,17 @@ impl StoreTransaction<'_> {
         let mut basis = match &identity {
             Identity::Commands(reads, writes) => {
                 let is_own = overwrite.supersedes.iter().all(|version| writes.lock().has_written(*version));
-                let tokens = if is_own { Vec::new() } else { reads.lock().find_reads(&item.key) };
-                let known = self.find_read_basis(item, tokens)?;
-                let mut basis = overwrite;
-                basis
-                    .supersedes
-                    .retain(|version| known.as_ref().is_none_or(|known| known.supersedes.contains(version)));
-                basis
+                let groups = if is_own { Vec::new() } else { reads.lock().find_reads(&item.key) };
+                self.restrict_basis(item, overwrite, groups)?
             }
             _ => {
                 let tokens = self.find_remembered_reads(item);
                 match self.find_read_basis(item, tokens)? {
                     Some(basis) => basis,
-                    None if self.overwrites_unread(item) => overwrite,
+                    None if self.overwrites_unread(item) => {
+                        let groups = self.get_caller().reads.lock().find_begun_listings(&item.key);
+                        self.restrict_basis(item, overwrite, groups)?
+                    }
                     None => CausalContext { supersedes: self.list_own_versions(item, &[])?, ..overwrite },
                 }
             }
@@ -58,6 +68,21 @@ impl StoreTransaction<'_> {
             _ => CallerHistory::ReadsAndWrites,
         };
         Ok(CallerBasis { basis, history })
+    }
+
+    /// Removes from `basis` each version of another writer that one of the `groups` of reads has not seen.
+    fn restrict_basis(
+        &mut self,
+        item: &Item,
+        mut basis: CausalContext,
+        groups: Vec<Vec<ReadToken>>,
+    ) -> Result<CausalContext> {
+        for tokens in groups {
+            if let Some(known) = self.find_read_basis(item, tokens)? {
+                basis.supersedes.retain(|version| known.supersedes.contains(version));
+            }
+        }
+        Ok(basis)
     }
 
     /// Reports whether the caller overwrites `item`, of which it remembers no read.

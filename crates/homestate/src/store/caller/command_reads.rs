@@ -1,8 +1,9 @@
 //! What the `homestate` commands of one store have last shown of each key and prefix. Each command is a process, so the
 //! reads are in a file. It is not the store's database, so a read neither waits for a write nor needs an intact store.
 //!
-//! A key without a row counts as never shown, and is overwritten. So each change is synced, and wherever a row may be
-//! missing, such a key counts as a read that saw nothing: under an erased prefix, and everywhere once [`MARKER_NAME`] exists.
+//! A key without a row counts as never shown, and is overwritten. So a row precedes the first byte of a command's output, and
+//! each change is synced. Wherever a row may be missing, such a key counts as a read that saw nothing: under an erased prefix, and
+//! everywhere once [`MARKER_NAME`] exists.
 
 use std::{
     io,
@@ -16,11 +17,14 @@ use homestate_core::{
     token::{Coverage, ReadToken, Selector, is_under_prefix},
     view::ItemView,
 };
-use rusqlite::{Connection, ErrorCode, TransactionBehavior, params};
+use rusqlite::{Connection, ErrorCode, ToSql, TransactionBehavior, params};
 use rustc_hash::{FxHashMap, FxHashSet};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::read_table::{build_key_token, build_token};
+use super::{
+    Caller,
+    read_table::{build_key_token, build_token},
+};
 use crate::{
     Result, Store, platform,
     store::{files::create_private_file, integrity::vfs::open_derived},
@@ -30,6 +34,8 @@ const FILE_NAME: &str = "command-reads.sqlite";
 const JOURNAL_NAME: &str = "command-reads.sqlite-journal";
 /// An empty file, which exists once a read may have been lost.
 const MARKER_NAME: &str = "command-reads.incomplete";
+/// Becomes the marker on a disk that has no room for another file.
+const RESERVED_MARKER_NAME: &str = "command-reads.reserved";
 const MARKER_CONSEQUENCE: &str = "a command now replaces another writer's version only after a command has shown it";
 /// A request with more keys loads the whole file.
 const MAX_KEY_QUERIES: usize = 8;
@@ -83,8 +89,36 @@ pub(super) fn is_damage(error: &rusqlite::Error) -> bool {
 }
 
 fn create_marker(directory: &Path) -> io::Result<()> {
-    create_private_file(&directory.join(MARKER_NAME))?;
+    let path = directory.join(MARKER_NAME);
+    if let Err(error) = create_private_file(&path) {
+        std::fs::rename(directory.join(RESERVED_MARKER_NAME), path).map_err(|_| error)?;
+    }
     platform::sync_directory(directory)
+}
+
+/// A read must work on a full disk too, so it continues after `error`.
+fn record_lost_read(directory: &Path, error: crate::Error) {
+    match create_marker(directory) {
+        Ok(()) => tracing::warn!("this read is not remembered, so {MARKER_CONSEQUENCE}: {error}"),
+        Err(_) => tracing::warn!("this read is not remembered, so pass its token to a write with --replaces: {error}"),
+    }
+}
+
+impl Caller {
+    /// Reports whether it is from [`Self::for_commands`].
+    #[doc(hidden)]
+    pub fn is_command(&self) -> bool {
+        matches!(self.identity, super::Identity::Commands(..))
+    }
+
+    /// Allocates the file with which the commands of the store in `directory` record a lost read, if the disk has room.
+    #[doc(hidden)]
+    pub fn reserve_command_files(directory: &Path) {
+        let path = directory.join(RESERVED_MARKER_NAME);
+        if !path.exists() {
+            let _ = create_private_file(&path);
+        }
+    }
 }
 
 /// Deletes the reads of the store in `directory`.
@@ -124,8 +158,24 @@ impl CommandReads {
         Self { directory: directory.to_owned(), rows, prefix_lengths, queried_keys, erasures, is_incomplete }
     }
 
-    /// A prefix token without items is the start of a listing. With `is_empty`, the reads have shown nothing. A read must work
-    /// on a full disk too, so a failure is only logged.
+    /// Records those of `tokens` whose keys a command would otherwise overwrite, so it never adds a version to a basis.
+    pub fn begin_reads(&mut self, tokens: &[ReadToken], is_empty: bool) {
+        let ids = Vec::from_iter(tokens.iter().map(|token| build_row_id(RowKind::Key, token.read.get_name())));
+        if !ids.is_empty()
+            && let Err(error) = self.load_rows(Some(&ids))
+        {
+            return record_lost_read(&self.directory, error.into());
+        }
+        let convert_first_read = |token: &ReadToken| match &token.read.selector {
+            Selector::Key { key, .. } => self.list_loaded_reads(key).is_empty().then(|| token.clone()),
+            Selector::Prefix(prefix) => (!self.is_incomplete && self.find_row(RowKind::Prefix, prefix).is_none())
+                .then(|| token.clone().with_coverage(Coverage::NoItems)),
+        };
+        let first_reads = Vec::from_iter(tokens.iter().filter_map(convert_first_read));
+        self.record_reads(&first_reads, is_empty);
+    }
+
+    /// A prefix token without items is the start of a listing. With `is_empty`, the reads have shown nothing.
     pub fn record_reads(&mut self, tokens: &[ReadToken], is_empty: bool) {
         if tokens.is_empty() {
             return;
@@ -145,57 +195,61 @@ impl CommandReads {
             create_file(directory)?;
             Ok(insert_rows(&path, tokens, is_empty)?)
         };
-        match store_rows().map_err(|error| (error, create_marker(directory))) {
-            Ok(()) => {}
-            Err((error, Ok(()))) => tracing::warn!("this read is not remembered, so {MARKER_CONSEQUENCE}: {error}"),
-            Err((error, Err(_))) => {
-                tracing::warn!("this read is not remembered, so pass its token to a write with --replaces: {error}")
-            }
-        }
+        store_rows().unwrap_or_else(|error| record_lost_read(directory, error));
     }
 
-    /// Returns the last reads that cover `key`. The caller sets their origin. If the file is unreadable, that is a read which
-    /// saw nothing.
-    pub fn find_reads(&mut self, key: &str) -> Vec<ReadToken> {
+    /// Returns groups of reads that cover `key`. A write supersedes only what every group has seen. The caller sets their origin.
+    /// If the file is unreadable, that is a read which saw nothing.
+    pub fn find_reads(&mut self, key: &str) -> Vec<Vec<ReadToken>> {
         self.query_reads(key).unwrap_or_else(|error| {
             tracing::debug!("cannot read {FILE_NAME}: {error}");
-            vec![build_key_token(key, &[], Cursor::default())]
+            vec![vec![build_key_token(key, &[], Cursor::default())]]
         })
     }
 
-    fn query_reads(&mut self, key: &str) -> rusqlite::Result<Vec<ReadToken>> {
+    fn query_reads(&mut self, key: &str) -> rusqlite::Result<Vec<Vec<ReadToken>>> {
         let id = build_row_id(RowKind::Key, key);
         if self.queried_keys.len() <= MAX_KEY_QUERIES && !self.queried_keys.contains(&id) {
-            self.load_rows((self.queried_keys.len() < MAX_KEY_QUERIES).then_some(id))?;
+            self.load_rows((self.queried_keys.len() < MAX_KEY_QUERIES).then_some(&[id]))?;
             self.queried_keys.push(id);
         }
-        let tokens = Vec::from_iter(self.iter_listings(RowKind::Prefix, key).chain(self.find_row(RowKind::Key, key)));
-        Ok(if !tokens.is_empty() {
-            tokens
-        } else if self.is_incomplete || self.erasures.iter().any(|erasure| erasure.has_key(key)) {
-            vec![build_key_token(key, &[], Cursor::default())]
-        } else {
-            self.iter_listings(RowKind::UnfinishedPrefix, key).collect()
-        })
+        Ok(self.list_loaded_reads(key))
     }
 
-    /// Loads the prefixes, and the key `id` or else all keys.
-    fn load_rows(&mut self, id: Option<RowId>) -> rusqlite::Result<()> {
+    fn list_loaded_reads(&self, key: &str) -> Vec<Vec<ReadToken>> {
+        let tokens = Vec::from_iter(self.iter_listings(RowKind::Prefix, key).chain(self.find_row(RowKind::Key, key)));
+        if !tokens.is_empty() {
+            vec![tokens]
+        } else if self.is_incomplete || self.erasures.iter().any(|erasure| erasure.has_key(key)) {
+            vec![vec![build_key_token(key, &[], Cursor::default())]]
+        } else {
+            // Any one of them may be the only one that has shown the key.
+            self.iter_listings(RowKind::UnfinishedPrefix, key).map(|token| vec![token]).collect()
+        }
+    }
+
+    /// Loads the prefixes, and the keys `ids` or else all keys.
+    fn load_rows(&mut self, ids: Option<&[RowId]>) -> rusqlite::Result<()> {
         let path = self.directory.join(FILE_NAME);
         let connection = path.exists().then(|| open_file(&path)).transpose()?;
         // The marker precedes the deletion of the file.
         self.is_incomplete = self.directory.join(MARKER_NAME).exists();
         let Some(connection) = connection else { return Ok(()) };
-        let condition = id.map_or("TRUE".to_owned(), |(kind, name_bytes, hash)| {
-            format!("kind > {kind} OR (kind = {kind} AND name_bytes = {name_bytes} AND hash = {hash})")
-        });
-        let mut select =
-            connection.prepare(&format!("SELECT kind, name_bytes, hash, token FROM reads WHERE {condition}"))?;
-        for row in select.query_map([], |row| row.try_into())? {
-            let (kind, name_bytes, hash, token): (u8, u16, i64, String) = row?;
-            self.prefix_lengths.extend((kind != RowKind::Key as u8).then_some(name_bytes));
-            let build_empty_read = |_| build_token(Selector::Prefix(String::new()), Cursor::default());
-            self.rows.insert((kind, name_bytes, hash), token.parse().unwrap_or_else(build_empty_read));
+        let mut load = |condition: &str, parameters: &[&dyn ToSql]| -> rusqlite::Result<()> {
+            let mut select = connection
+                .prepare_cached(&format!("SELECT kind, name_bytes, hash, token FROM reads WHERE {condition}"))?;
+            for row in select.query_map(parameters, |row| row.try_into())? {
+                let (kind, name_bytes, hash, token): (u8, u16, i64, String) = row?;
+                self.prefix_lengths.extend((kind != RowKind::Key as u8).then_some(name_bytes));
+                let build_empty_read = |_| build_token(Selector::Prefix(String::new()), Cursor::default());
+                self.rows.insert((kind, name_bytes, hash), token.parse().unwrap_or_else(build_empty_read));
+            }
+            Ok(())
+        };
+        connection.execute_batch("BEGIN")?;
+        load("kind >= ?", params![if ids.is_some() { RowKind::Prefix } else { RowKind::Key } as u8])?;
+        for (kind, name_bytes, hash) in ids.unwrap_or_default() {
+            load("kind = ? AND name_bytes = ? AND hash = ?", params![kind, name_bytes, hash])?;
         }
         self.erasures.clear();
         for bytes in

@@ -69,6 +69,8 @@ pub(super) struct ReadTable {
     keys: FxHashMap<u64, KeyRead>,
     /// Oldest first.
     listings: Vec<Listing>,
+    /// The first export of each prefix, which may have ended early.
+    begun_listings: Vec<ReadToken>,
     evicted: EvictedReads,
     /// The hashes of the page cursors whose earlier pages were all delivered, oldest first.
     continuations: VecDeque<u64>,
@@ -127,6 +129,20 @@ impl ReadTable {
                 self.listings.push(Listing { number, token: token.with_coverage(Coverage::AllItems), bounds });
             }
         }
+    }
+
+    pub fn begin_listings(&mut self, tokens: &[ReadToken]) {
+        for token in tokens.iter().filter(|_| self.capacity > 0) {
+            if self.begun_listings.iter().all(|begun| begun.read.get_name() != token.read.get_name()) {
+                self.begun_listings.push(token.clone());
+            }
+        }
+    }
+
+    /// Returns a group for each begun listing that covers `key`.
+    pub fn find_begun_listings(&self, key: &str) -> Vec<Vec<ReadToken>> {
+        let tokens = self.begun_listings.iter().filter(|token| is_under_prefix(key.as_bytes(), token.read.get_name()));
+        tokens.map(|token| vec![token.clone()]).collect()
     }
 
     /// Notes the delivery of the page with the cursor `page`, and reports whether all earlier pages were delivered too.

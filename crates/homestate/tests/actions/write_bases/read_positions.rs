@@ -203,3 +203,16 @@ fn leaf_accepts_its_own_token_after_it_has_dropped_the_actor_of_that_version() {
     world.get_store(leaf).save_write(Write::put(KEY, "edited").with_replaces(token)).unwrap();
     assert_eq!(get_sorted_values(&mut world), ["edited", "unseen"]);
 }
+
+#[test]
+fn a_handle_keeps_a_version_that_follows_its_failed_export() {
+    let mut world = World::create();
+    world.put_from_cloud(KEY, "exported");
+    world.sync(PHONE);
+    assert!(world.get_store(PHONE).export(&mut [0; 20][..]).is_err());
+    world.sync(LAPTOP);
+    world.get_store(LAPTOP).put(KEY, "unseen").unwrap();
+    [LAPTOP, PHONE].into_iter().for_each(|index| world.sync(index));
+    world.get_store(PHONE).put(KEY, "edited").unwrap();
+    assert_eq!(get_sorted_values(&mut world), ["edited", "unseen"]);
+}

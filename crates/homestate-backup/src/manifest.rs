@@ -54,7 +54,7 @@ pub(crate) struct ManifestHeader {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Pack {
     pub object: DataObject,
-    /// The Unix time of the backup that read its documents from a replica. A copy keeps it.
+    /// The Unix time of the backup that read its documents from a replica, or 0 if none may reuse it. A copy keeps it.
     pub read_at_ms: u64,
     /// The lowest and the highest suffix of the households that have a document in it, used or not.
     pub suffixes: [u64; 2],

@@ -103,13 +103,14 @@ impl<T: LedShard> Uploader<'_, T> {
             None => {}
         }
         let handle = household.clone();
-        let (has_erased, mut read) = run_blocking(move || {
-            let has_erased = has_erased_since(&handle, previous_head)?;
+        let (horizon, has_erased, mut read) = run_blocking(move || {
+            let horizon = read_horizon(&handle)?;
+            let has_erased = has_erased_since(&handle, horizon, previous_head)?;
             if has_erased {
                 handle.compact_erased_writes()?;
             }
             let reader = start_reader(&handle, previous_head.filter(|_| may_extend && !has_erased))?;
-            Ok((has_erased, read_chunk(&handle, reader)?))
+            Ok((horizon, has_erased, read_chunk(&handle, reader)?))
         })
         .await?;
         self.erased_households.extend(has_erased.then_some(id));
@@ -121,8 +122,12 @@ impl<T: LedShard> Uploader<'_, T> {
                 chunks.push(Chunk { after, records: self.writer.add_blob(id, document).await? });
             }
             if let Some((head, document, read_at)) = read.end {
-                let state = Some(self.writer.add_blob(id, document).await?);
-                return Ok((HouseholdBackup { id, head, chunks, state }, read_at));
+                let (state, handle) = (self.writer.add_blob(id, document).await?, household.clone());
+                if run_blocking(move || read_horizon(&handle)).await? != horizon {
+                    // The earlier chunks may have writes that `head` has erased, so no later backup may reuse them.
+                    self.writer.packs[state.pack].read_at_ms = 0;
+                }
+                return Ok((HouseholdBackup { id, head, chunks, state: Some(state) }, read_at));
             }
             let (handle, reader) = (household.clone(), read.reader);
             read = run_blocking(move || read_chunk(&handle, reader)).await?;
@@ -169,11 +174,14 @@ fn is_extensible(previous: &HouseholdBackup, stored_bytes: u64) -> bool {
         && chain_bytes <= MAX_CHAIN_AMPLIFICATION * stored_bytes.max(READ_BYTES as u64)
 }
 
-/// Reports whether the log has an erasure that a backup through `previous_head` lacks.
-fn has_erased_since(household: &HouseholdHandle, previous_head: Option<Cursor>) -> Result<bool> {
-    let (mut log, head) = (household.lock_for_query()?, previous_head.unwrap_or_default());
-    let horizon = erasure::get_horizon(&mut log)?;
-    Ok(horizon > head.position || horizon > 0 && !log.contains_cursor(head)?)
+fn read_horizon(household: &HouseholdHandle) -> Result<Position> {
+    Ok(erasure::get_horizon(&mut household.lock_for_query()?)?)
+}
+
+/// Reports whether a backup through `previous_head` lacks the erasure at `horizon`.
+fn has_erased_since(household: &HouseholdHandle, horizon: Position, previous_head: Option<Cursor>) -> Result<bool> {
+    let head = previous_head.unwrap_or_default();
+    Ok(horizon > head.position || horizon > 0 && !household.lock_for_query()?.contains_cursor(head)?)
 }
 
 /// Returns a reader after `previous_head`, or from the start. A held household is uploaded in full, with the superseded

@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, fs, path::PathBuf, sync::atomic::Ordering::Rela
 use homestate_authority::{Authority, Round};
 use homestate_backup::*;
 use homestate_core::{
-    EpochId, HouseholdId, Principal, Role, log::LogSource, membership, memory_log::MemoryLog, request::Request,
-    view::ItemView, wire::Message,
+    EpochId, HouseholdId, Principal, Role, erasure, log::LogSource, membership, memory_log::MemoryLog,
+    request::Request, view::ItemView, wire::Message,
 };
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IteratorRandom};
 use tempfile::TempDir;
@@ -136,6 +136,39 @@ async fn a_deleted_household_leaves_the_objects_that_it_shared() {
     assert!(values.iter().all(|value| shard.find_value(value).is_some()));
     shard.node.prune_backups(1).await;
     assert_eq!(values.map(|value| shard.find_value(&value)), [None, None]);
+    shard.check_restore(&[]).await;
+}
+
+#[tokio::test]
+async fn a_value_that_is_erased_during_its_upload_leaves_with_the_next_backup() {
+    let (mut shard, id, value) = (Shard::create(1, 200), build_id(0), generate_bytes(0, 200));
+    // More than the uploads that can be in flight.
+    (1..=32).for_each(|number| shard.put_value(id, &format!("other/{number}"), generate_bytes(number, 1 << 20)));
+    let (log, mut authority, mut appends) = (shard.logs.get_mut(&id).unwrap(), Authority::new(EpochId(7)), Vec::new());
+    let request = Request::Erasure(erasure::Request::Erase { id: 1, prefix: "first".to_owned() });
+    authority.open_session(1, Principal::for_cloud(Role::Owner));
+    authority.receive(1, Message::Request { id: 1, request });
+    while let Some(Round::Append(append)) = authority.prepare_round(log, 0).unwrap() {
+        assert!(log.apply(&append).unwrap());
+        authority.finish_round(log).unwrap();
+        appends.push(append);
+    }
+    assert!(erasure::get_horizon(log).unwrap() > 0);
+
+    let mut backup = Box::pin(shard.node.back_up());
+    while !shard.location.path().join(format!("homestate-v2/shards/{SHARD}/data")).exists() {
+        assert!(futures::poll!(&mut backup).is_pending());
+        tokio::task::yield_now().await;
+    }
+    for append in appends {
+        assert!(shard.node.storage.apply(SHARD, shard.node.get_next_index(), id, append).unwrap());
+    }
+    backup.await;
+    assert!(shard.find_value(&value).is_some());
+    shard.node.back_up().await;
+    shard.node.prune_backups(1).await;
+    assert_eq!(shard.find_value(&value), None);
+    assert!(shard.node.back_up().await.1 < 100_000);
     shard.check_restore(&[]).await;
 }
 

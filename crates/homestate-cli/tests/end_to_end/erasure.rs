@@ -6,7 +6,7 @@ use std::{
     time::{SystemTime, UNIX_EPOCH},
 };
 
-use homestate_server::{NodeId, launcher::ClusterOptions, test_controls::TestControls};
+use homestate_server::{NodeId, config::Config, launcher::ClusterOptions, test_controls::TestControls};
 use memchr::memmem;
 use serde_json::{Value, json};
 
@@ -256,6 +256,41 @@ fn erased_bytes_leave_the_backups_with_the_last_one_that_precedes_the_erasure() 
     erase_disks_and_restore(&mut fixture);
     let page = build_client(&fixture, 0, &fixture.household).post("list", json!({ "prefix": "" }));
     assert_eq!(page["items"].as_array().unwrap().len(), 10);
+}
+
+#[test]
+fn a_wait_includes_the_replica_that_is_receiving_a_snapshot() {
+    let options = ClusterOptions { shard_count: Some(1), ..ClusterOptions::for_loopback(3, None).unwrap() };
+    let mut fixture = Fixture::start_with(options, |directory| {
+        for path in (1..=3).map(|node| directory.get_config_path(node)) {
+            let mut config = Config::load(&path).unwrap();
+            config.consensus.snapshot_bytes_per_second = 200_000;
+            config.save(&path).unwrap();
+        }
+    });
+    fixture.household = fixture.create_household();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    import_items(&laptop, 10, &[]);
+    for index in 0..4 {
+        let value = String::from_iter((0..32_000).map(|_| format!("{:016x}", rand::random::<u64>())));
+        laptop
+            .run_with_input(&["import", "-"], json!({ "key": format!("filler/{index}"), "value": value }).to_string())
+            .expect_json(0);
+    }
+    laptop.call(&["sync"]);
+    let directories = list_node_directories(&fixture);
+    fixture.cluster.kill_node(3).unwrap();
+    fs::remove_dir_all(fixture.cluster.get_directory().get_data_directory(3)).unwrap();
+    fixture.cluster.start_node(3).unwrap();
+    wait_until("a node sends the snapshot", || {
+        directories.iter().any(|path| !find_files(path, r#"sending a snapshot","shard":0"#).is_empty())
+    });
+
+    laptop.call(&["put", &format!("{PREFIX}later-marked-key"), "marked-value"]);
+    assert_eq!(laptop.call(&["erase", PREFIX, "--wait"]), json!({ "cloud_files_cleared": true }));
+    assert_cleared(&directories, &MARKERS);
+    fixture.wait_until_healthy();
+    assert_cleared(&directories, &MARKERS);
 }
 
 #[test]

@@ -1,6 +1,10 @@
 //! Has every replica and witness of a household clear its files, for a caller that waits for that.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use axum::{
     body::to_bytes,
@@ -10,11 +14,13 @@ use bytes::Bytes;
 use homestate_core::{HouseholdId, Position};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Node, NodeError, NodeId, NodeResult, forward::forward_to_node};
 
-/// Served only to other nodes, in `postcard`: a household and a Raft index, answered by what remains, if anything.
+/// Served only to other nodes, in `postcard`: a household, a Raft index and a [`Role`], answered by what remains, if
+/// anything.
 pub(crate) const CLEAR_PATH: &str = "/internal/erasure/clear";
 /// A call includes the compaction of the household.
 const CALL_TIMEOUT: Duration = Duration::from_secs(60);
@@ -22,6 +28,15 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// A check ends when nobody has polled it for this long.
 const ABANDONMENT_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_REPLY_BYTES: usize = 64 << 10;
+
+/// A node is asked again in each new role, because it then gets a snapshot or log that may precede the erasure.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Role {
+    /// The shard is placed on the node, which is no member.
+    Target,
+    Witness,
+    Replica,
+}
 
 struct Check {
     poll_time: Instant,
@@ -67,12 +82,16 @@ async fn run_check(node: Arc<Node>, household: HouseholdId, horizon: Position, i
 }
 
 /// Returns the shard's members, and the nodes on which it is placed. A silent one is soon no member, and keeps its files.
-async fn list_holders(node: &Node, household: HouseholdId) -> NodeResult<BTreeSet<NodeId>> {
+async fn list_holders(node: &Node, household: HouseholdId) -> NodeResult<BTreeSet<(NodeId, Role)>> {
     node.require_led_term(household.shard)?;
     let (report, map) = (node.consensus.get_node_report().await?, node.consensus.get_cluster_map());
-    let replicas = report.replicas.iter().filter(|replica| replica.shard == household.shard);
-    let members = replicas.flat_map(|replica| replica.voters.iter().chain(&replica.learners)).copied();
-    Ok(members.chain(map.get_layout().get_targets(household.shard).iter().copied()).collect())
+    let layout = map.get_layout();
+    let mut roles = BTreeMap::from_iter(layout.get_targets(household.shard).iter().map(|node| (*node, Role::Target)));
+    for replica in report.replicas.iter().filter(|replica| replica.shard == household.shard) {
+        roles.extend(replica.voters.iter().chain(&replica.learners).map(|node| (*node, Role::Replica)));
+        roles.extend(replica.witnesses.iter().map(|node| (*node, Role::Witness)));
+    }
+    Ok(roles.into_iter().collect())
 }
 
 /// Returns what remains. It asks each node that is not among `cleared_nodes`.
@@ -80,14 +99,14 @@ async fn clear_members(
     node: &Arc<Node>,
     household: HouseholdId,
     index: u64,
-    cleared_nodes: &mut BTreeSet<NodeId>,
+    cleared_nodes: &mut BTreeSet<(NodeId, Role)>,
 ) -> NodeResult<Option<String>> {
     let targets = &list_holders(node, household).await? - cleared_nodes;
     let results = futures::future::join_all(targets.iter().map(|target| call_node(node, *target, household, index)));
     let mut remainders = Vec::new();
     for (target, result) in targets.iter().zip(results.await) {
         match result.unwrap_or_else(|| Some("does not answer".to_owned())) {
-            Some(remainder) => remainders.push(format!("node {target} {remainder}")),
+            Some(remainder) => remainders.push(format!("node {} {remainder}", target.0)),
             None => _ = cleared_nodes.insert(*target),
         }
     }
@@ -98,11 +117,16 @@ async fn clear_members(
 }
 
 /// Returns the result of [`clear_files`] on `target`, or `None` without an answer.
-async fn call_node(node: &Arc<Node>, target: NodeId, household: HouseholdId, index: u64) -> Option<Option<String>> {
+async fn call_node(
+    node: &Arc<Node>,
+    (target, role): (NodeId, Role),
+    household: HouseholdId,
+    index: u64,
+) -> Option<Option<String>> {
     if target == node.get_id() {
-        return Some(clear_files(node, household, index).await);
+        return Some(clear_files(node, household, index, role).await);
     }
-    let request = Request::post(CLEAR_PATH).body(postcard::to_stdvec(&(household, index)).ok()?.into()).ok()?;
+    let request = Request::post(CLEAR_PATH).body(postcard::to_stdvec(&(household, index, role)).ok()?.into()).ok()?;
     let call = async {
         let response =
             forward_to_node(node, target, request).await.ok()?.filter(|reply| reply.status().is_success())?;
@@ -112,10 +136,16 @@ async fn call_node(node: &Arc<Node>, target: NodeId, household: HouseholdId, ind
 }
 
 /// Clears this node's files of what the entries through `index` have erased in `household`, and says what remains.
-async fn clear_files(node: &Arc<Node>, household: HouseholdId, index: u64) -> Option<String> {
+async fn clear_files(node: &Arc<Node>, household: HouseholdId, index: u64, role: Role) -> Option<String> {
     let (storage, shard) = (node.storage.clone(), household.shard);
-    if storage.list_shards().contains(&shard) && storage.get_applied_index(shard) < index {
+    if (role == Role::Replica || storage.list_shards().contains(&shard)) && storage.get_applied_index(shard) < index {
         return Some("has not applied the erasure".to_owned());
+    }
+    if role == Role::Witness {
+        let replicas = node.consensus.get_node_report().await.map(|report| report.replicas).unwrap_or_default();
+        if !replicas.iter().any(|replica| replica.shard == shard && replica.last_index >= index) {
+            return Some("has not received the erasure".to_owned());
+        }
     }
     match tokio::task::spawn_blocking(move || storage.clear_erased_writes(household)).await {
         Ok(Ok(true)) => {}
@@ -130,6 +160,6 @@ async fn clear_files(node: &Arc<Node>, household: HouseholdId, index: u64) -> Op
 
 /// The handler of [`CLEAR_PATH`].
 pub(crate) async fn handle_clear(State(node): State<Arc<Node>>, body: Bytes) -> NodeResult<Vec<u8>> {
-    let (household, index) = postcard::from_bytes(&body).map_err(NodeError::from_invalid_input)?;
-    postcard::to_stdvec(&clear_files(&node, household, index).await).map_err(NodeError::from_unavailable)
+    let (household, index, role) = postcard::from_bytes(&body).map_err(NodeError::from_invalid_input)?;
+    postcard::to_stdvec(&clear_files(&node, household, index, role).await).map_err(NodeError::from_unavailable)
 }

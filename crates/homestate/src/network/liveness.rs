@@ -182,6 +182,10 @@ impl Liveness {
         }
     }
 
+    fn get_start_time(&self) -> Instant {
+        self.silent_since.max(self.upload_end).max(self.busy_until)
+    }
+
     /// Returns the next timeout and its time.
     pub fn get_timeout(&self) -> (Instant, TimeoutAction) {
         if !self.is_awaiting_reply {
@@ -195,7 +199,7 @@ impl Liveness {
                 TimeoutAction::Probe,
             );
         }
-        let start = self.silent_since.max(self.upload_end).max(self.busy_until);
+        let start = self.get_start_time();
         let base_delay = if self.priority == Priority::Background { BACKGROUND_DELAY } else { BASE_DELAY };
         let interval = (base_delay + self.round_trip + self.round_trip / 4) * self.delay_factor;
         let interval = if self.is_transfer_slow { interval.max(SLOW_TRANSFER_DELAY) } else { interval };
@@ -211,6 +215,10 @@ impl Liveness {
 
     pub fn acknowledge_timeout(&mut self, now: Instant) {
         if self.is_awaiting_reply {
+            // A move to the foreground makes several hedges overdue, and each would replace the one before it.
+            if let (deadline, TimeoutAction::Hedge) = self.get_timeout() {
+                self.silent_since = self.get_start_time() + now.saturating_duration_since(deadline);
+            }
             self.timeout_count += 1;
         } else {
             self.silent_since = now;
@@ -257,6 +265,24 @@ mod tests {
         }
         liveness.record_step(100, true, get_time(5_000));
         assert_eq!(liveness.get_timeout(), (get_time(5_150), TimeoutAction::Probe));
+    }
+
+    #[test]
+    fn a_move_to_the_foreground_starts_one_hedge_at_once() {
+        let (start, now) = (Instant::now(), Instant::now() + Duration::from_millis(900));
+        let mut liveness = Liveness::new(Duration::from_millis(40), Duration::from_secs(60), start);
+        liveness.priority = Priority::Background;
+        assert!(liveness.get_timeout().0 > now);
+        liveness.priority = Priority::Foreground;
+        let mut actions = Vec::new();
+        while let (time, action) = liveness.get_timeout()
+            && time <= now
+        {
+            actions.push(action);
+            liveness.acknowledge_timeout(now);
+        }
+        assert_eq!(actions, [TimeoutAction::Probe, TimeoutAction::Hedge]);
+        assert_eq!(liveness.get_timeout(), (now + Duration::from_millis(200), TimeoutAction::Hedge));
     }
 
     #[test]

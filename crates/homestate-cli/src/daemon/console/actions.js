@@ -55,7 +55,8 @@ function renderChange(state, { key, scope, device, member, time_ms }) {
 }
 
 function renderAction(state, row) {
-  const { action, label, tone, text } = row;
+  const { action, label, tone } = row;
+  const text = action.state === "held" && isDeviceRemoved(state) ? "This device was removed, so it gets no decision. Ask an owner." : row.text;
   const timeMs = action.decided_at_ms ?? action.submitted_at_ms;
   const otherKeys = action.changed_keys.filter((key) => !action.changes.some((change) => change.key === key));
   const id = getActionId(action);

@@ -17,6 +17,7 @@ function renderBudget(state, budget) {
   const parts = [["spent", budget.spent], ["escrowed", budget.escrowed], ["free", budget.available]];
   const segments = parts.map(([name, amount]) => h("span", { class: name, style: { flexGrow: String(amount) } }));
   const legend = parts.map(([name, amount]) => createElement("span", "", createElement("span", `swatch ${name}`), `${format(amount)} ${name}`));
+  const parent = state.budgets.find(({ name }) => name === budget.parent);
   const pendingCredit = countPendingCredit(state, budget);
   return createElement(
     "article",
@@ -24,6 +25,8 @@ function renderBudget(state, budget) {
     createElement("div", "row", createElement("h3", "", budget.name), `${format(budget.limit)} per ${budget.period}`),
     (budget.member || budget.parent) &&
       renderNote([budget.member && `For ${budget.member}.`, budget.parent && `Counts against ${budget.parent}.`].filter(Boolean).join(" ")),
+    parent && parent.available < budget.limit - budget.spent - budget.escrowed &&
+      renderNote(`Only ${format(parent.available)} of ${parent.name} is free, which limits this budget too.`),
     createElement("div", "bar", ...segments),
     createElement("div", "legend", ...legend),
     renderNote(`This device may spend ${format(budget.local_share)} offline.`),
@@ -38,6 +41,12 @@ function renderAllowanceForm(state, parents) {
   const parent = parents.find((budget) => budget.name === state.view.allowanceParent) ?? parents[0];
   const existing = state.budgets.find((budget) => member && budget.member === member && budget.parent === parent.name);
   const period = existing?.period ?? parent.period;
+  // The operation would wait for the cloud until its timeout.
+  const setBudget = async (parameters) => {
+    const { connected, last_error } = state.status;
+    if (!connected && last_error) throw new Error("a change of a budget needs the cloud, and this device is offline.");
+    await callOperation("budget/set", parameters);
+  };
   const saveAllowance = async () => {
     if (!member) throw new Error("select a member.");
     const name = existing?.name ?? `${member}-${parent.name}`;
@@ -45,10 +54,10 @@ function renderAllowanceForm(state, parents) {
     const isTaken = (budget) => budget.name === name && (budget.member || budget.parent !== parent.name);
     if (!existing && state.budgets.some(isTaken)) throw new Error(`another budget is named ${name}.`);
     const limit = parseAmount(state.view.allowanceAmount ?? "", parent.currency);
-    await callOperation("budget/set", { name, limit, currency: parent.currency, period, parent: parent.name, member });
+    await setBudget({ name, limit, currency: parent.currency, period, parent: parent.name, member });
   };
   // A budget cannot be deleted, and its spending stays in its parent's.
-  const endAllowance = () => callOperation("budget/set", { name: existing.name, limit: 0, escrow: 0, currency: existing.currency, period, member: "" });
+  const endAllowance = () => setBudget({ name: existing.name, limit: 0, escrow: 0, currency: existing.currency, period, member: "" });
   const fields = [
     createSelect(state, "Member", "allowanceMember", [["", "Select…"], ...members.map((name) => [name, name])]),
     createSelect(state, "Counts against", "allowanceParent", parents.map(({ name }) => [name, name])),

@@ -5,7 +5,9 @@ const CLOUD_DEVICE = "0000000000000000";
 const findDevice = (state, device) => state.devices.find((info) => info.device === device);
 
 export function getDeviceName(state, device) {
-  return device === CLOUD_DEVICE ? "the cloud" : (findDevice(state, device)?.name ?? device);
+  // A removed device has erased the list of devices.
+  const fallback = device === state.status.device ? "this device" : device;
+  return device === CLOUD_DEVICE ? "the cloud" : (findDevice(state, device)?.name ?? fallback);
 }
 
 export function describeAuthor(state, device, member = findDevice(state, device)?.member) {

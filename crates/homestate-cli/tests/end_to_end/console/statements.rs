@@ -108,3 +108,46 @@ fn console_names_the_searched_scope_and_offers_a_member_no_forbidden_change() {
     browser.type_text("//input[@name = 'memoryQuery']", "rome");
     browser.wait_for_text("items", "Nothing matches in the items for everyone");
 }
+
+#[test]
+#[ignore = "needs Chromium and chromedriver"]
+fn console_explains_an_allowance_above_its_parent_and_refuses_a_change_offline() {
+    let mut fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    laptop.set_up_contracts();
+    let _daemon = laptop.start_daemon(&[]);
+    let browser = Browser::open_console(&laptop);
+    browser.click_element("//summary[. = 'Set an allowance']");
+    browser.type_text("//input[@name = 'allowanceAmount']", "5000");
+    browser.click_element("//option[. = 'gisela']");
+    browser.wait_for_text("budgets", "nothing else of weekly");
+    browser.click_element("//button[. = 'Set it']");
+    browser.wait_for_text("budgets", "of weekly is free, which limits this budget too");
+    let node_ids = Vec::from_iter(fixture.cluster.get_directory().get_nodes().iter().map(|node| node.id));
+    node_ids.into_iter().for_each(|id| fixture.cluster.kill_node(id).unwrap());
+    wait_until("the page shows the cause", || browser.count_elements("#connection .warning + .muted") == 1);
+    browser.click_element("//button[. = 'End it']");
+    browser.wait_for_text("error", "this device is offline");
+}
+
+#[test]
+#[ignore = "needs Chromium and chromedriver"]
+fn console_of_a_removed_device_promises_no_decision() {
+    let fixture = Fixture::start();
+    let [laptop, phone] = fixture.join_owners(["laptop", "phone"]);
+    let action = json!({ "request_id": "order", "kind": "order", "executor": "none", "fresh_from": [laptop.id] });
+    phone.call(&["sync"]);
+    phone.submit_action(&action, &["--timeout=2"]).expect_json(3);
+    phone.call(&["sync"]);
+    fixture.run_admin_command(&[
+        "household",
+        "remove-device",
+        "--household",
+        &fixture.household,
+        &phone.id.to_string(),
+    ]);
+    let _daemon = phone.start_daemon(&[]);
+    let browser = Browser::open_console(&phone);
+    browser.wait_for_text("connection", "on this device");
+    browser.wait_for_text("actions", "gets no decision");
+}

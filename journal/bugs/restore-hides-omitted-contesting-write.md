@@ -10,7 +10,7 @@ looked for omitted writes in that download. The line is in 0.4.0 too. The run's 
 **Fix.** A rewind marks the log as received only through the fork. A version that the store had in the lost log does not count as omitted.
 
 **Siblings.** Full replicas and leaves, with a rewound log or only a reply. `copied-store-misses-contested` and `put-with-newer-token-contests-commit`
-have no restore, and so another cause.
+have no restore, and so another cause. So has `restores-and-damage-miss-contested`, whose seed 770976 still fails.
 
 **Test.** `omitted_edit_contests_in_the_first_download_after_a_cloud_restore`. The run's schedule cannot be repeated, so its cause is inferred from its record.
 

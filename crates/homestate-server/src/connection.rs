@@ -2,6 +2,7 @@
 
 use std::{
     future::poll_fn,
+    pin::Pin,
     task::{Context, Poll, ready},
     time::Duration,
 };
@@ -12,7 +13,10 @@ use homestate_core::{
 };
 use homestate_net::{DeviceIdentity, Framed, TlsStream};
 use prometheus_client::metrics::gauge::Gauge;
-use tokio::{net::TcpStream, time::timeout};
+use tokio::{
+    net::TcpStream,
+    time::{Sleep, timeout},
+};
 use tokio_util::either::Either;
 
 use crate::{
@@ -55,6 +59,8 @@ pub(crate) struct Connection {
     /// Of the device issuer that authenticated the device.
     pub issuer_number: u32,
     direct: Option<DirectState>,
+    /// Present once a request has exceeded the household's rate. No further input is read, and the session ends with it.
+    pub overload_timer: Option<Pin<Box<Sleep>>>,
 }
 
 impl Connection {
@@ -64,7 +70,12 @@ impl Connection {
         if matches!(framed.get_ref(), Either::Left(_)) {
             framed = framed.with_previews();
         }
-        Self { framed: BudgetedFrames::new(framed, &node.admission, node.spool.clone()), issuer_number, direct: None }
+        Self {
+            framed: BudgetedFrames::new(framed, &node.admission, node.spool.clone()),
+            issuer_number,
+            direct: None,
+            overload_timer: None,
+        }
     }
 
     pub fn from_device(
@@ -142,6 +153,7 @@ impl Connection {
 
     /// Ends the session, and discards its input until the device starts the next one. Returns false after an eviction.
     pub async fn exchange_restarts(&mut self) -> homestate_net::Result<bool> {
+        self.overload_timer = None;
         self.framed.queue(&Message::Restart)?;
         poll_fn(|context| {
             if self.poll_eviction(context).is_ready() {

@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 
 /// A household that has been idle may send this long a share of its rate at once.
 const BURST_DURATION: Duration = Duration::from_secs(5);
-/// With a lower rate, the held actions of one reconnect could exceed the burst, and never all arrive.
+/// The burst then covers the requests that a device has in flight for its backlog.
 pub(crate) const MIN_REQUESTS_PER_SECOND: u32 = 100;
 /// Households are spread over this many locks.
 const STRIPE_COUNT: usize = 64;

@@ -110,6 +110,18 @@ fn outcomes_reports_and_refunds_settle_the_budget() {
 }
 
 #[test]
+fn resubmission_with_a_handler_sends_an_action_that_a_sync_found_without_one() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    laptop.set_up_contracts();
+    let action = laptop.plan_booking("trip");
+    laptop.submit_action(&action, &["--offline"]).expect_json(3);
+    laptop.call(&["sync"]);
+    assert_eq!(laptop.submit_action(&action, &["--exec", RECORDING_HANDLER]).expect_json(0)["outcome"], "succeeded");
+    assert_eq!(fixture.read_effects(), ["trip"]);
+}
+
+#[test]
 fn refund_of_an_unsent_action_does_not_reach_the_action_of_another_device() {
     let fixture = Fixture::start();
     let [laptop, phone] = fixture.join_owners(["laptop", "phone"]);

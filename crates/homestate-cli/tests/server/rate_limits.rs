@@ -66,3 +66,24 @@ async fn device_above_the_rate_is_told_to_retry_later() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn session_above_the_rate_gets_answers_to_admitted_requests_before_it_is_closed() {
+    let (cluster, [household, _]) = start_cluster().await;
+    let (leader, _) = cluster.find_leader_and_follower(household).await;
+    let credentials = cluster.issue_credentials(household, homestate_core::DeviceId(1), 0);
+    // The first session uses the burst up. The later ones have room for fewer requests than one read of their input has.
+    wait_until("a closed session has had answers to fewer than 300 requests", async || {
+        let request = Request::Contract(contract::Request::GetStatus { request_id: "unknown".to_owned() });
+        let backlog = (0..600).map(|id| Message::Request { id, request: request.clone() }).collect();
+        let address = &cluster.get_node(leader).device_address;
+        let (mut client, mut answer_count) = (Client::connect_with_backlog(address, &credentials, backlog).await, 0);
+        while answer_count < 600
+            && let Ok(message) = client.receive().await
+        {
+            answer_count += usize::from(matches!(message, Message::Response { .. }));
+        }
+        (1..300).contains(&answer_count)
+    })
+    .await;
+}

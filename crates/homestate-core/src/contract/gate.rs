@@ -11,7 +11,7 @@ use super::{
     erasure::{clear_refusal, find_logged_erasure_cause},
     get_lost_commit,
     group::evaluate_group,
-    hold::{self, Condition, Content, HoldIndex, IndexEntry},
+    hold::{self, Condition, Content, IndexEntry, PlannedHold},
     log_gap, outbox,
     permit::request_permit,
     relations::{Readiness, RelatedWrites, check_dependencies},
@@ -100,7 +100,8 @@ impl GateInput {
     }
 }
 
-fn has_newer_policy(view: &mut dyn ItemView, position: Position) -> Result<bool> {
+/// Reports whether the policy was set after `position`.
+pub fn has_newer_policy(view: &mut dyn ItemView, position: Position) -> Result<bool> {
     Ok(view.get_item(POLICY_KEY)?.versions.iter().any(|live| live.position > Some(position)))
 }
 
@@ -185,7 +186,8 @@ pub(super) fn evaluate_action(context: &mut Context<'_>, mut input: GateInput) -
         }
         CheckResult::Hold(cause, condition) => {
             evaluation.update_trail()?;
-            let reply = hold_action(context, id, evaluation.record, cause, IndexEntry { condition, expires_at_ms })?;
+            let (entry, submission) = (IndexEntry { condition, expires_at_ms }, Some(&input.content.submission));
+            let reply = hold_submission(context, id, submission, evaluation.record, cause, entry)?;
             if matches!(reply, GateReply::Held { .. }) {
                 hold::store_content(context, id, &input.content, condition)?;
                 waits.store_satisfied_waits(context)?;
@@ -453,13 +455,25 @@ pub(super) fn build_unknown_budget_cause(spend: &Spend) -> Cause {
 pub(super) fn hold_action(
     context: &mut Context<'_>,
     id: &ActionId,
+    record: ActionRecord,
+    cause: Cause,
+    entry: IndexEntry,
+) -> Result<GateReply> {
+    hold_submission(context, id, None, record, cause, entry)
+}
+
+/// As [`hold_action`], with the [`PlannedHold::submission`].
+fn hold_submission(
+    context: &mut Context<'_>,
+    id: &ActionId,
+    submission: Option<&Submission>,
     mut record: ActionRecord,
     cause: Cause,
     entry: IndexEntry,
 ) -> Result<GateReply> {
-    let index = HoldIndex::load(context.transaction)?;
-    if index.get_entry(id).is_none() && index.count_free_slots(entry.condition) == 0 {
-        return hold::build_full_reply(context, cause, entry.condition);
+    let planned = PlannedHold { id, submission, cause: &cause, condition: entry.condition };
+    if let Some(reply) = hold::find_full_reply(context.transaction, &[planned])? {
+        return Ok(reply);
     }
     hold::store_cause(context, id, &mut record, cause)?;
     hold::set_index_entry(context, id, Some(entry))?;

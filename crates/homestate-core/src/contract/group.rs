@@ -10,7 +10,7 @@ use super::{
     approval::{find_unpayable_spend, omit_private_payload},
     gate::{CheckResult, Evaluation, GateInput},
     get_policy, get_record, get_record_or_hold,
-    hold::{self, Condition, Content, HoldIndex, IndexEntry},
+    hold::{self, Condition, Content, HoldIndex, IndexEntry, PlannedHold},
     log_gap,
     relations::advance_group,
     suspension::find_suspension,
@@ -212,7 +212,9 @@ fn check_group(
     }
     // Each effect has an index entry until it starts.
     let effects = members.inputs.iter().filter(|input| input.content.submission.executor != Executor::None);
-    if !has_room(&HoldIndex::load(context.transaction)?, effects.map(|input| (&input.id, Condition::Submitter))) {
+    let index = HoldIndex::load(context.transaction)?;
+    let conditions = effects.filter(|input| index.get_entry(&input.id).is_none()).map(|_| Condition::Submitter);
+    if hold::find_full_limit(context.transaction, &index, conditions)?.is_some() {
         return Ok(hold_all(super::build_full_gate_cause(), Condition::Submitter));
     }
     debit_budgets(context, &members.inputs[0], &Vec::from_iter(submissions))
@@ -272,15 +274,6 @@ fn debit_budgets(context: &mut Context<'_>, first: &GateInput, submissions: &[&S
     Ok(GroupResult::Commit(charges))
 }
 
-/// Reports whether `index` has a slot for each of `entries` that it lacks.
-fn has_room<'a>(index: &HoldIndex, entries: impl Iterator<Item = (&'a ActionId, Condition)>) -> bool {
-    let mut needs = BTreeMap::new();
-    for (_, condition) in entries.filter(|(id, _)| index.get_entry(id).is_none()) {
-        needs.entry(condition.get_member_limit()).or_insert((condition, 0)).1 += 1;
-    }
-    needs.into_values().all(|(condition, count)| count <= index.count_free_slots(condition))
-}
-
 fn hold_group(
     context: &mut Context<'_>,
     mut evaluations: Vec<Evaluation<'_>>,
@@ -288,13 +281,14 @@ fn hold_group(
     own_index: usize,
     waits: SyncWaits,
 ) -> Result<GateReply> {
-    let ids = Vec::from_iter(evaluations.iter().map(|evaluation| &evaluation.input.id));
-    let conditions = holds.iter().map(|(_, condition)| *condition);
-    if !has_room(&HoldIndex::load(context.transaction)?, ids.iter().copied().zip(conditions.clone())) {
-        let approval = holds.iter().find(|(_, condition)| matches!(condition, Condition::Approval { .. }));
-        let (cause, condition) = approval.unwrap_or(&holds[own_index]).clone();
-        return hold::build_full_reply(context, cause, condition);
+    let planned =
+        Vec::from_iter(evaluations.iter().zip(&holds).map(|(Evaluation { input, .. }, (cause, condition))| {
+            PlannedHold { id: &input.id, submission: Some(&input.content.submission), cause, condition: *condition }
+        }));
+    if let Some(reply) = hold::find_full_reply(context.transaction, &planned)? {
+        return Ok(reply);
     }
+    let conditions = holds.iter().map(|(_, condition)| *condition);
     let decision_delay_ms = conditions.filter_map(|condition| condition.get_decision_delay_ms(context.now_ms)).max();
     let mut entries = Vec::new();
     evaluations.iter_mut().try_for_each(Evaluation::update_trail)?;

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     ActionId, ActionRecord, Cause, Decision, GateReply, Predecessors, Reason, Relations, Submission, Transition,
-    get_record_or_hold, outbox,
+    get_lost_commit, get_record_or_hold, outbox,
     relations::{Readiness, check_dependencies},
     suspension::find_suspension,
     sync_wait::SyncWaits,
@@ -18,7 +18,7 @@ use super::{
 pub(super) use crate::model::hold_index::{Condition, IndexEntry};
 pub use crate::model::hold_index::{HoldIndex, MAX_HELD_ACTIONS, MAX_HELD_PER_MEMBER};
 use crate::{
-    Principal, Result, escrow,
+    DeviceId, Principal, Result, escrow,
     model::{hold_index::INDEX_KEY, predecessors::MAX_PREDECESSORS, record::select_records},
     request::Context,
     system::{self, SystemKey},
@@ -68,16 +68,82 @@ impl HoldIndex {
         }
         Ok(due)
     }
+
+    /// Reports whether the gate decides the held action `id` by itself, and `view` shows no reason to do so by `now_ms`.
+    /// A further request of the submitter would then change nothing.
+    pub fn is_waiting_at_gate(
+        &self,
+        view: &mut dyn ItemView,
+        id: &ActionId,
+        submission: &Submission,
+        now_ms: i64,
+    ) -> Result<bool> {
+        let Some(entry) = self.get_entry(id).filter(|entry| entry.get_deadline_ms() > Some(now_ms)) else {
+            return Ok(false);
+        };
+        let is_waiting = match entry.condition {
+            Condition::Suspension { .. } | Condition::Recall { .. } | Condition::Submitter => false,
+            Condition::Approval { is_due, .. } => !is_due,
+            Condition::Dependencies => {
+                check_dependencies(view, id.device, &submission.extension.relations.depends_on)? == Readiness::Waiting
+            }
+            Condition::Devices { .. } | Condition::OutboxRoom | Condition::Group | Condition::Schedule { .. } => true,
+        };
+        Ok(is_waiting && !view.get_versions(&id.build_key(CONTENT_PREFIX))?.is_absent())
+    }
 }
 
 /// Returns how many more actions the gate can hold, as `view` shows it.
 pub fn count_free_hold_slots(view: &mut dyn ItemView) -> Result<usize> {
-    Ok(HoldIndex::load(view)?.count_free_slots(Condition::Submitter))
+    HoldIndex::load(view)?.count_free_slots(view, Condition::Submitter)
 }
 
 /// As [`count_free_hold_slots`], for the actions of `member` that need an approval.
 pub fn count_free_approval_slots(view: &mut dyn ItemView, member: &str) -> Result<usize> {
-    Ok(HoldIndex::load(view)?.count_free_slots(Condition::for_approval(member)?))
+    HoldIndex::load(view)?.count_free_slots(view, Condition::for_approval(member)?)
+}
+
+/// As [`count_free_hold_slots`], for the actions of `member` that wait for their `not_before`.
+pub fn count_free_schedule_slots(view: &mut dyn ItemView, member: &str) -> Result<usize> {
+    HoldIndex::load(view)?.count_free_slots(view, Condition::for_schedule(member, 0)?)
+}
+
+/// What the actions in `depends_on` mean for a dependent that has no slot at the gate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum DependencyState {
+    /// All have succeeded, or one has failed.
+    Ended,
+    /// The gate has each, and one is unfinished.
+    Unfinished,
+    /// The gate lacks one. The dependent gets no slot, because that action may need it to commit.
+    Missing,
+}
+
+pub fn get_dependency_state(
+    view: &mut dyn ItemView,
+    submitter: DeviceId,
+    submission: &Submission,
+) -> Result<DependencyState> {
+    let depends_on = &submission.extension.relations.depends_on;
+    if check_dependencies(view, submitter, depends_on)? != Readiness::Waiting {
+        return Ok(DependencyState::Ended);
+    }
+    for id in depends_on.iter().map(|request_id| ActionId::new(request_id, submitter)) {
+        if get_record_or_hold(view, &id)?.is_none() && get_lost_commit(view, &id)?.is_none() {
+            return Ok(DependencyState::Missing);
+        }
+    }
+    Ok(DependencyState::Unfinished)
+}
+
+/// As [`build_full_approvals_cause`], for [`DependencyState::Unfinished`].
+pub fn build_full_dependents_cause() -> Cause {
+    Cause::new(Reason::QueueFull, "the gate holds as many actions as it can, and an action in depends_on is unfinished")
+}
+
+/// As [`build_full_approvals_cause`], for [`DependencyState::Missing`].
+pub fn build_missing_dependency_cause() -> Cause {
+    Cause::new(Reason::Dependency, "the gate does not have every action in depends_on yet")
 }
 
 /// A device compares a cause with this one, because a full gate has the same reason.
@@ -93,17 +159,65 @@ pub fn build_full_schedules_cause() -> Cause {
     )
 }
 
-/// The answer to an action that would wait for `condition`, for which the index has no room.
-pub(super) fn build_full_reply(context: &mut Context<'_>, cause: Cause, condition: Condition) -> Result<GateReply> {
-    let cause = match condition {
+/// An action that the gate is about to hold.
+pub(super) struct PlannedHold<'a> {
+    pub id: &'a ActionId,
+    /// `None` for a cancellation, and for an action that has an index entry.
+    pub submission: Option<&'a Submission>,
+    pub cause: &'a Cause,
+    pub condition: Condition,
+}
+
+/// Returns the answer if the gate cannot hold all of `holds`. Its cause names the limit that has no room.
+pub(super) fn find_full_reply(view: &mut dyn ItemView, holds: &[PlannedHold<'_>]) -> Result<Option<GateReply>> {
+    let Some(cause) = find_full_cause(view, holds)? else { return Ok(None) };
+    Ok(Some(GateReply::Full { cause, position: view.get_knowledge()?.cursor.position }))
+}
+
+fn find_full_cause(view: &mut dyn ItemView, holds: &[PlannedHold<'_>]) -> Result<Option<Cause>> {
+    let index = HoldIndex::load(view)?;
+    let holds = Vec::from_iter(holds.iter().filter(|hold| index.get_entry(hold.id).is_none()));
+    let mut dependents = holds.iter().filter(|hold| hold.condition == Condition::Dependencies).peekable();
+    let has_dependent = dependents.peek().is_some();
+    for hold in dependents {
+        if let Some(submission) = hold.submission
+            && get_dependency_state(view, hold.id.device, submission)? == DependencyState::Missing
+        {
+            return Ok(Some(build_missing_dependency_cause()));
+        }
+    }
+    let Some(condition) = find_full_limit(view, &index, holds.iter().map(|hold| hold.condition))? else {
+        return Ok(None);
+    };
+    // The end of these conditions lets an action commit without a slot.
+    let is_temporary = |hold: &&&PlannedHold<'_>| {
+        matches!(hold.condition, Condition::Suspension { .. } | Condition::Recall { .. } | Condition::OutboxRoom)
+    };
+    Ok(Some(match condition {
         Condition::Approval { .. } => build_full_approvals_cause(),
         Condition::Schedule { .. } => build_full_schedules_cause(),
-        Condition::Dependencies | Condition::Group if cause.reason == Reason::Dependency => {
-            super::build_full_gate_cause()
+        _ if has_dependent => build_full_dependents_cause(),
+        _ => holds.iter().find(is_temporary).map_or_else(super::build_full_gate_cause, |hold| hold.cause.clone()),
+    }))
+}
+
+/// Returns one of `conditions` whose limit has no room for a new entry with each of them.
+pub(super) fn find_full_limit(
+    view: &mut dyn ItemView,
+    index: &HoldIndex,
+    conditions: impl Iterator<Item = Condition>,
+) -> Result<Option<Condition>> {
+    let mut needs = BTreeMap::new();
+    for condition in conditions {
+        needs.entry(condition.get_member_limit()).or_insert((condition, 0)).1 += 1;
+    }
+    // The members' limits precede the household's.
+    for (condition, count) in needs.into_values().rev() {
+        if count > index.count_free_slots(view, condition)? {
+            return Ok(Some(condition));
         }
-        _ => cause,
-    };
-    Ok(GateReply::Full { cause, position: context.transaction.get_knowledge()?.cursor.position })
+    }
+    Ok(None)
 }
 
 /// Adds, replaces or with `None` removes the index entry of `id`. Writes nothing if nothing changes. The record of

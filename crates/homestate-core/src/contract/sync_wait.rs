@@ -72,6 +72,9 @@ pub(super) struct SyncWaits {
     /// The actions of this evaluation that name only their submitter, whose request has satisfied that.
     #[serde(skip)]
     satisfied_actions: Vec<WaitingAction>,
+    /// This evaluation has opened a wait, which is stored only if the gate holds the action.
+    #[serde(skip)]
+    has_new_wait: bool,
 }
 
 impl system::SystemValue for SyncWaits {}
@@ -166,13 +169,14 @@ impl SyncWaits {
         }
         let cause = describe_wait(Reason::FreshFrom, &awaited);
         self.open_wait(context.now_ms, Subject::Action(action), awaited);
-        self.store(context)?;
+        self.has_new_wait = true;
         Ok(Some(cause))
     }
 
-    /// Call it when the evaluated actions are held for another cause, so that their resumption does not await the submitter.
+    /// Call it when the evaluated actions are held. It stores their new waits, and the satisfied ones, so that the resumption
+    /// of an action that is held for another cause does not await the submitter.
     pub fn store_satisfied_waits(mut self, context: &mut Context<'_>) -> Result<()> {
-        if self.satisfied_actions.is_empty() {
+        if self.satisfied_actions.is_empty() && !self.has_new_wait {
             return Ok(());
         }
         for action in std::mem::take(&mut self.satisfied_actions) {

@@ -1,12 +1,13 @@
 //! The index of the actions that wait at the gate. It says when to evaluate each again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
 use super::{ActionId, Cause, ContentHash, Decision, action::compute_hash, get_record_or_hold};
 use crate::{
-    DeviceId, Result,
+    DeviceId, Principal, Result, Role,
+    membership::get_device,
     system::{self, SystemKey},
     view::ItemView,
 };
@@ -154,21 +155,40 @@ impl HoldIndex {
     }
 
     pub(crate) fn has_room_for(&self, id: &ActionId) -> bool {
-        self.count_free_slots(Condition::Submitter) > 0 || self.get_entry(id).is_some()
+        self.count_household_entries(|_| true) < MAX_HELD_ACTIONS || self.get_entry(id).is_some()
     }
 
-    /// Returns how many more entries may have `condition`. An entry that has become an approval or a schedule beyond its
-    /// member's limit keeps its slot of the household.
-    pub(crate) fn count_free_slots(&self, condition: Condition) -> usize {
-        let mut counts = BTreeMap::<MemberLimit, usize>::new();
-        for limit in self.0.iter().filter_map(|(_, entry)| entry.condition.get_member_limit()) {
-            let count = counts.entry(limit).or_default();
-            *count = MAX_HELD_PER_MEMBER.min(*count + 1);
+    /// Counts the entries of the devices that `is_selected` accepts against the household's limit. An entry that has become
+    /// an approval or a schedule beyond its member's limit keeps its slot of the household.
+    fn count_household_entries(&self, is_selected: impl Fn(DeviceId) -> bool) -> usize {
+        let mut counts = BTreeMap::<Option<MemberLimit>, usize>::new();
+        for (_, entry) in self.0.iter().filter(|(id, _)| is_selected(id.device)) {
+            *counts.entry(entry.condition.get_member_limit()).or_default() += 1;
         }
-        match condition.get_member_limit() {
-            Some(limit) => MAX_HELD_PER_MEMBER - counts.get(&limit).unwrap_or(&0),
-            None => MAX_HELD_ACTIONS.saturating_sub(self.0.len() - counts.values().sum::<usize>()),
+        counts.into_iter().map(|(limit, count)| count.saturating_sub(limit.map_or(0, |_| MAX_HELD_PER_MEMBER))).sum()
+    }
+
+    /// Returns how many more entries may have `condition`. A due schedule or an approved action that still waits keeps its
+    /// entry although the household has no slot for it. That excess counts against the limits of each member who may own it.
+    pub(crate) fn count_free_slots(&self, view: &mut dyn ItemView, condition: Condition) -> Result<usize> {
+        let household_count = self.count_household_entries(|_| true);
+        let Some(limit) = condition.get_member_limit() else {
+            return Ok(MAX_HELD_ACTIONS.saturating_sub(household_count));
+        };
+        let mut used_count =
+            self.0.iter().filter(|(_, entry)| entry.condition.get_member_limit() == Some(limit)).count();
+        if household_count > MAX_HELD_ACTIONS {
+            let (MemberLimit::Approvals(member_hash) | MemberLimit::Schedules(member_hash)) = limit;
+            let mut own_devices = Vec::new();
+            for device in BTreeSet::from_iter(self.iter_ids().map(|id| id.device)) {
+                let member = get_device(view, device)?.map(|record| record.member);
+                let member = member.unwrap_or_else(|| Principal::for_cloud(Role::Owner).member);
+                own_devices.extend((compute_hash(&member)? == member_hash).then_some(device));
+            }
+            let own_count = self.count_household_entries(|device| own_devices.contains(&device));
+            used_count += own_count.min(household_count - MAX_HELD_ACTIONS);
         }
+        Ok(MAX_HELD_PER_MEMBER.saturating_sub(used_count))
     }
 
     /// Returns the earliest `not_before` or expiry, at which the server must activate the household.

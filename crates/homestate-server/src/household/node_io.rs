@@ -19,6 +19,10 @@ use tokio::sync::oneshot;
 use super::host::{Ending, HostIo, Limits, OutputBuffer};
 use crate::{Node, NodeResult, admission::Charge, budgeted_frames::is_overload_error, connection::Connection};
 
+/// A session that exceeds the household's rate stays open this long, to get the answers to its admitted requests.
+/// Without them the next session would start with the same requests.
+const OVERLOAD_CLOSE_DELAY: std::time::Duration = std::time::Duration::from_secs(1);
+
 pub(super) type Caller = oneshot::Sender<NodeResult<Response>>;
 
 pub(super) struct NodeIo<'a> {
@@ -125,6 +129,10 @@ impl HostIo for NodeIo<'_> {
 
     fn receive_message(&self, connection: &mut Box<Connection>) -> Result<Option<(Message, usize)>, Ending> {
         self.check_eviction(connection)?;
+        if let Some(timer) = &mut connection.overload_timer {
+            let is_over = timer.as_mut().poll(&mut Context::from_waker(self.waker)).is_ready();
+            return if is_over { Err(Ending::Close(self.node.refuse_for_overload())) } else { Ok(None) };
+        }
         let Poll::Ready(frame) = connection.poll_receive_frame(&mut Context::from_waker(self.waker)) else {
             return Ok(None);
         };
@@ -137,7 +145,11 @@ impl HostIo for NodeIo<'_> {
         if matches!(message, Message::Hello { .. } | Message::Request { .. })
             && !self.node.admit_request(self.household, crate::rate_limit::RequestSource::Devices)
         {
-            return Err(Ending::Close(self.node.refuse_for_overload()));
+            if matches!(message, Message::Hello { .. }) {
+                return Err(Ending::Close(self.node.refuse_for_overload()));
+            }
+            connection.overload_timer = Some(Box::pin(tokio::time::sleep(OVERLOAD_CLOSE_DELAY)));
+            return self.receive_message(connection);
         }
         Ok(Some((message, frame.len())))
     }

@@ -259,7 +259,16 @@ impl Device {
             let _ = self.sync_without_effects(deadline.saturating_duration_since(Instant::now())).await;
         }
         let mut status = self.save_when_sendable(caller, &action, prepared, deadline, get_remaining_time).await?;
-        if status.state == ActionState::Held && status.reason != Some(Reason::NoHandler) {
+        // The stored cause of a resubmission may be that of a process without a handler.
+        let request_id = action.request_id.clone();
+        let can_send = move |store: &Store| {
+            store.actions.lock().run_query(store, |step, entries| {
+                Ok(find_entry(entries, &request_id).is_some_and(|index| step.can_send(&entries[index].submission)))
+            })
+        };
+        if status.state == ActionState::Held
+            && (status.reason != Some(Reason::NoHandler) || query_actions(&self.context, can_send).await?)
+        {
             connection.get_or_insert_with(|| self.hold_connection());
             status = self.sync_action(&action, get_remaining_time(), has_writes).await?;
             if action.on_unavailable == OnUnavailable::Refuse && self.wait_for_send(&action.request_id).await? {

@@ -1,9 +1,13 @@
 //! An action for which the gate had no room is decided when its cause ends, although the gate stays full.
 
-use homestate::action::{Action, Executor, Outcome, Reason};
-use homestate_core::contract::{MAX_HELD_ACTIONS, Request, count_free_hold_slots, count_free_outbox_slots};
+use homestate::action::{Action, ActionGroup, Executor, Outcome, Reason, Timestamp};
+use homestate_core::{
+    contract::{self, MAX_HELD_ACTIONS, MAX_HELD_PER_MEMBER, Request, count_free_hold_slots, count_free_outbox_slots},
+    request::Request::Contract,
+    wire::Message,
+};
 
-use crate::world::*;
+use crate::{approvals, world::*};
 
 /// The laptop's actions wait for the watch, which is offline.
 fn fill_gate(world: &mut World) {
@@ -66,4 +70,182 @@ fn report_on_an_unclaimed_commit_frees_its_slot() {
         }
         assert_eq!(count_free_hold_slots(&mut world.log).unwrap(), MAX_HELD_ACTIONS);
     }
+}
+
+/// Synchronizes the device in a new process, and returns the request ids of its submissions and lookups in order.
+fn list_sent_actions(world: &mut World, index: usize) -> Vec<String> {
+    world.restart_device(index);
+    world.open_link(index);
+    let mut request_ids = Vec::new();
+    for _ in 0..100 {
+        let incoming = world.take_cloud_messages(index);
+        let TestDevice { store, link: Some(link), .. } = &mut world.devices[index] else { panic!("no link") };
+        let messages = link.exchange.run_step(store, incoming, usize::MAX).messages;
+        for message in messages {
+            match &message {
+                Message::Request { request: Contract(Request::Submit { submission, .. }), .. } => {
+                    request_ids.push(submission.request_id.clone())
+                }
+                Message::Request { request: Contract(Request::FindSubmission { request_id, .. }), .. } => {
+                    request_ids.push(request_id.clone())
+                }
+                _ => {}
+            }
+            world.authority.receive(link.session, message);
+        }
+    }
+    world.disconnect(index);
+    request_ids
+}
+
+fn build_waiting_action(request_id: impl Into<String>) -> Action {
+    Action { fresh_from: vec![get_device_id(WATCH)], ..Action::new(request_id, "book") }
+}
+
+fn build_schedule(request_id: String, time_ms: i64) -> Action {
+    Action { not_before: Some(Timestamp(time_ms)), ..Action::new(request_id, "book") }
+}
+
+fn build_dependent(request_id: String, dependency: &str) -> Action {
+    Action { depends_on: vec![dependency.into()], ..Action::new(request_id, "book") }
+}
+
+#[test]
+fn new_session_sends_neither_the_actions_at_the_gate_nor_those_without_room() {
+    let mut world = approvals::create_world();
+    let store = world.get_store(PHONE);
+    store.submit_action(build_waiting_action("first")).unwrap();
+    let actions = vec![build_waiting_action("flight"), Action::new("hotel", "book")];
+    store.submit_group(ActionGroup { group_id: "trip".into(), actions }).unwrap();
+    for index in 0..150 {
+        store.submit_action(build_schedule(format!("schedule-{index}"), world.now_ms + DAY_MS)).unwrap();
+        store.submit_action(build_waiting_action(format!("fresh-{index}"))).unwrap();
+        store.submit_action(build_dependent(format!("dependent-{index}"), "first")).unwrap();
+    }
+    assert_eq!(list_sent_actions(&mut world, PHONE).len(), 452);
+    world.get_store(PHONE).submit_action(Action::new("booking", "book")).unwrap();
+    assert_eq!(list_sent_actions(&mut world, PHONE), ["booking"]);
+    assert_committed(&world.get_status(PHONE, "booking"));
+
+    world.connect(PHONE);
+    world.connect(WATCH);
+    world.advance_time(DAY_MS);
+    world.deliver_messages();
+    for request_id in ["hotel", "schedule-0", "schedule-149", "fresh-149", "dependent-149"] {
+        assert_committed(&world.get_status(PHONE, request_id));
+    }
+}
+
+#[test]
+fn new_action_precedes_the_held_ones_that_the_replica_does_not_show() {
+    let mut world = World::create();
+    world.get_store(PHONE).submit_action(build_waiting_action("held")).unwrap();
+    world.open_link(PHONE);
+    world.step_device(PHONE, Vec::new());
+    let mut replies = world.take_cloud_messages(PHONE);
+    replies.truncate(replies.iter().position(|message| matches!(message, Message::Log(_))).unwrap());
+    world.step_device(PHONE, replies);
+    assert_held(&world.get_status(PHONE, "held"), Reason::FreshFrom);
+    world.disconnect(PHONE);
+    world.get_store(PHONE).submit_action(Action::new("booking", "book")).unwrap();
+    assert_eq!(list_sent_actions(&mut world, PHONE), ["booking", "held"]);
+}
+
+#[test]
+fn dependent_without_a_slot_commits_when_its_dependency_succeeds() {
+    let mut world = World::create();
+    fill_gate(&mut world);
+    world.connect(PHONE);
+    world.effect_outcome = None;
+    world.submit(PHONE, Action { executor: Executor::Device, ..Action::new("step-0", "book") });
+    assert_held(&world.submit(PHONE, build_dependent("step-1".into(), "step-0")), Reason::QueueFull);
+    world.submit(PHONE, build_dependent("step-2".into(), "step-1"));
+    world.get_store(PHONE).finish_effect("step-0", Outcome::Succeeded.into()).unwrap();
+    world.deliver_messages();
+    assert_committed(&world.get_status(PHONE, "step-2"));
+}
+
+#[test]
+fn action_without_a_slot_follows_its_expiry_and_a_new_policy() {
+    let mut world = World::create();
+    world.set_policy(r#"{"kinds": {"call": {"fresh_from": ["kim"]}, "*": {}}}"#);
+    fill_gate(&mut world);
+    world.connect(PHONE);
+    assert_held(&world.submit(PHONE, Action::new("call", "call")), Reason::QueueFull);
+    assert_held(
+        &world.submit(PHONE, Action { expires_in_s: Some(60), ..build_waiting_action("brief") }),
+        Reason::QueueFull,
+    );
+    world.advance_time(61_000);
+    world.deliver_messages();
+    assert_refused(&world.get_status(PHONE, "brief"), Reason::Expired);
+    world.send_request(Request::SetPolicy(serde_json::from_str(r#"{"kinds": {"*": {}}}"#).unwrap())).unwrap();
+    world.deliver_messages();
+    assert_committed(&world.get_status(PHONE, "call"));
+}
+
+#[test]
+fn dependents_leave_the_slots_to_a_dependency_that_the_gate_lacks() {
+    let mut world = World::create();
+    let store = world.get_store(PHONE);
+    store.replace_effect_handler(None);
+    let actions = ["flight", "hotel"].map(|id| Action { executor: Executor::Device, ..Action::new(id, "book") });
+    store.submit_group(ActionGroup { group_id: "trip".into(), actions: actions.into() }).unwrap();
+    for index in 0..MAX_HELD_ACTIONS {
+        store.submit_action(build_dependent(format!("notify-{index}"), "hotel")).unwrap();
+    }
+    world.connect(PHONE);
+    assert_held(&world.get_status(PHONE, "notify-255"), Reason::Dependency);
+    world.register_handler(PHONE);
+    world.deliver_messages();
+    assert_eq!(world.effects.len(), 2);
+    assert_committed(&world.get_status(PHONE, "notify-255"));
+}
+
+#[test]
+fn due_schedules_without_a_household_slot_keep_those_of_their_member() {
+    let mut world = World::create();
+    fill_gate(&mut world);
+    let submit_schedule = |world: &mut World, index: usize| {
+        let action =
+            Action { fresh_from: vec![get_device_id(WATCH)], ..build_schedule(index.to_string(), world.now_ms + 1000) };
+        let result = world.send_request(Request::SubmitAction(action));
+        world.advance_time(1000);
+        world.run_rounds();
+        result.is_ok()
+    };
+    assert_eq!((0..150).filter(|index| submit_schedule(&mut world, *index)).count(), MAX_HELD_PER_MEMBER);
+    assert_eq!(contract::count_free_approval_slots(&mut world.log, "kim").unwrap(), MAX_HELD_PER_MEMBER);
+    world.sync(WATCH);
+    assert_committed(&contract::get_action_status(&mut world.log, "99", homestate::DeviceId::CLOUD).unwrap());
+    assert!(submit_schedule(&mut world, 150));
+}
+
+#[test]
+fn group_without_room_opens_no_sync_wait() {
+    let mut world = World::create();
+    fill_gate(&mut world);
+    world.get_store(LAPTOP).cancel_action("held-0").unwrap();
+    world.deliver_messages();
+    let actions = ["flight", "hotel"].map(build_waiting_action).into();
+    world.get_store(PHONE).submit_group(ActionGroup { group_id: "trip".into(), actions }).unwrap();
+    world.sync(PHONE);
+    assert_eq!(contract::list_sync_wait_ids(&mut world.log, get_device_id(WATCH)).unwrap().len(), MAX_HELD_ACTIONS - 1);
+    assert_held(&world.get_status(PHONE, "flight"), Reason::QueueFull);
+}
+
+#[test]
+fn group_with_an_approval_waits_for_the_limit_that_is_full() {
+    let mut world = approvals::create_world();
+    let fresh = Action { fresh_from: vec![get_device_id(PHONE)], ..Action::new("hotel", "book") };
+    let actions = vec![build_purchase("flight", 90), fresh];
+    world.get_store(WATCH).submit_group(ActionGroup { group_id: "trip".into(), actions }).unwrap();
+    for index in 0..MAX_HELD_ACTIONS {
+        let action = Action { fresh_from: vec![get_device_id(PHONE)], ..Action::new(format!("phone-{index}"), "book") };
+        world.get_store(LAPTOP).submit_action(action).unwrap();
+    }
+    world.sync(LAPTOP);
+    assert_eq!(list_sent_actions(&mut world, WATCH), ["flight"]);
+    assert_eq!(world.get_status(WATCH, "flight").detail, Some(contract::build_full_gate_cause().detail));
+    assert!(list_sent_actions(&mut world, WATCH).is_empty());
 }

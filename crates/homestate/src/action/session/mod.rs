@@ -5,6 +5,7 @@
 
 mod groups;
 mod late_permits;
+mod repetitions;
 mod requests;
 
 use std::{
@@ -23,7 +24,7 @@ use homestate_core::{
 };
 use tokio::sync::watch;
 
-use self::{late_permits::LatePermits, requests::BacklogWindow};
+use self::{late_permits::LatePermits, repetitions::FullAnswer, requests::BacklogWindow};
 use super::{
     coordinator::Step,
     entry::Entry,
@@ -103,21 +104,13 @@ impl SentRequest {
 enum Wait {
     /// The gate holds the action, and the log delivers its decision. A sync waits for it until this uptime.
     Decision { deadline_ms: Option<u64> },
-    /// The gate could not hold the action. It is sent again when the replica shows room.
-    Room,
-    /// As `Room`, among the approvals of this device's member.
-    ApprovalRoom,
-    /// As `Room`, or room in the outbox.
-    OutboxRoom,
-    /// As `Room`, or the end of the restore hold.
-    RestoreEnd,
     /// The permit is requested again once the replica's cursor has left this position.
     Permit { cursor_position: Position },
     /// The action's record is too large for a reply or one of a group, and the log through this position has it.
     Record { position: Position },
     /// The action's executor contradicts a policy that the log through this position has, or it must not overtake.
     Policy { position: Position },
-    /// The answer was a transient error, or the gate had no room for a recall. The request is repeated at this uptime,
+    /// The answer was a transient error, or the gate had no room for a recall or a schedule. The request is repeated at this uptime,
     /// for which a sync does not wait.
     Retry { deadline_ms: u64 },
     /// The answer was a permanent error, or a cancellation that stands.
@@ -142,8 +135,10 @@ pub(crate) struct ActionSession {
     waiting: BTreeMap<String, (Wait, bool)>,
     /// The last delay of each action whose last answer was a transient error, by request id.
     retry_delays_ms: BTreeMap<String, u64>,
-    /// The log through which the gate last reported that it has no room for a held action.
-    full_position: Position,
+    /// The last answer to each action that the gate had no room for, by request id.
+    full_answers: BTreeMap<String, FullAnswer>,
+    /// The uptime at which the first action without a slot at the gate is due or expires, as of the last poll.
+    repetition_deadline_ms: Option<u64>,
     /// The actions that no earlier session has sent, until the welcome.
     first_sent: BTreeSet<String>,
     /// The large actions that this session has sent or looked up.
@@ -245,7 +240,8 @@ impl ActionSession {
             replies: Vec::new(),
             waiting: BTreeMap::new(),
             retry_delays_ms: BTreeMap::new(),
-            full_position: 0,
+            full_answers: BTreeMap::new(),
+            repetition_deadline_ms: None,
             first_sent: BTreeSet::new(),
             large_action_ids: BTreeSet::new(),
             resent_ids: BTreeSet::new(),
@@ -280,7 +276,7 @@ impl ActionSession {
             }
             Event::Closed(CloseReason::HouseholdDeleted) => self.is_household_deleted = Some(true),
             // The restored cloud may have lost the holds.
-            Event::Rewound { .. } => (self.waiting, self.full_position) = Default::default(),
+            Event::Rewound { .. } => (self.waiting, self.full_answers) = Default::default(),
             Event::Closed(CloseReason::DeviceRemoved) => self.is_removed = true,
             // `Unavailable` is no refusal: a leader can lose its term with a `Welcome` and a commit in flight.
             Event::Closed(CloseReason::UnknownHousehold | CloseReason::Failed(core::Error::PermissionDenied(_))) => {
@@ -321,6 +317,7 @@ impl ActionSession {
             .filter_map(get_deadline_ms)
             .chain(self.get_sync_deadline_ms())
             .chain(self.send_deadline_ms)
+            .chain(self.repetition_deadline_ms)
             .min()
     }
 
@@ -336,7 +333,7 @@ impl ActionSession {
     /// Stores the replies, advances the actions and queues the next requests unless the session has ended.
     pub fn poll(&mut self, store: &Store, mut input: impl PollInput) -> Result<()> {
         let mut coordinator = store.actions.lock();
-        self.send_deadline_ms = None;
+        (self.send_deadline_ms, self.repetition_deadline_ms) = (None, None);
         // Sync does not depend on the guard. Each operation on an action reports the error.
         if let Err(error) = coordinator.load_state(store) {
             tracing::warn!(%error, "actions are suspended");
@@ -498,6 +495,7 @@ impl ActionSession {
                 return set_hold_cause(step, entry, cause);
             }
         };
+        self.full_answers.remove(&request_id);
         let wait = match reply {
             // Only the log has all the decisions of a group. A store that knew some could report half a commit.
             GateReply::Decided { record, .. }
@@ -535,20 +533,15 @@ impl ActionSession {
                 Wait::Decision { deadline_ms: decision_delay_ms.map(get_deadline_ms) }
             }
             GateReply::Full { cause, position } => {
-                self.full_position = position;
-                let wait = match cause.reason {
-                    // The replica does not show the end of a recall.
-                    Reason::EscrowRecall => self.schedule_retry(&request_id, previous_delay_ms, step.now.boot_time),
-                    // Nor does it show that the action's time has come.
-                    Reason::QueueFull if cause == contract::build_full_schedules_cause() => {
-                        self.schedule_retry(&request_id, previous_delay_ms, step.now.boot_time)
-                    }
-                    Reason::CloudRestored => Wait::RestoreEnd,
-                    Reason::QueueFull if cause == contract::build_full_approvals_cause() => Wait::ApprovalRoom,
-                    Reason::QueueFull if cause != contract::build_full_gate_cause() => Wait::OutboxRoom,
-                    _ => Wait::Room,
-                };
-                set_hold_cause(step, entry, cause).map(|()| wait)?
+                let answer = FullAnswer { position, sent_at_ms: request.sent_at.uptime_ms };
+                self.full_answers.insert(request_id.clone(), answer);
+                // The replica shows neither the end of a recall nor the gate's time.
+                let is_timed = cause.reason == Reason::EscrowRecall || cause == contract::build_full_schedules_cause();
+                set_hold_cause(step, entry, cause)?;
+                if !is_timed {
+                    return Ok(());
+                }
+                self.schedule_retry(&request_id, previous_delay_ms, step.now.boot_time)
             }
         };
         self.waiting.insert(request_id, (wait, request.is_cancellation));

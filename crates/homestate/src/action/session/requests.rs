@@ -1,6 +1,9 @@
 //! Chooses the next requests of a session: the store's own, then live actions, then the backlog.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+};
 
 use homestate_core::{
     Position,
@@ -10,7 +13,11 @@ use homestate_core::{
     view::ItemView,
 };
 
-use super::{ActionSession, SentRequest, Wait, groups::SendableGroups};
+use super::{
+    ActionSession, SentRequest, Wait,
+    groups::SendableGroups,
+    repetitions::{Repetition, RepetitionFilter},
+};
 use crate::{
     Result,
     action::{
@@ -144,6 +151,7 @@ impl ActionSession {
         self.end_waits(step, entries, cursor_position)?;
         let (mut take_slot, groups) =
             (self.get_unreserved_capacity(step, entries), SendableGroups::collect(step, entries));
+        let mut filter = RepetitionFilter::new(cursor_position, self.in_flight.len(), is_held);
         for is_live in [true, false] {
             let in_flight = self.in_flight.values().filter(|request| request.is_live == is_live);
             let mut byte_count: usize = in_flight.clone().map(|request| request.byte_count).sum();
@@ -154,7 +162,8 @@ impl ActionSession {
             // A crash ends every effect that has a permit, and a permit would expire in a long queue.
             let queued_count = if is_live { 0 } else { step.count_queued_effects() };
             let mut free_count = MAX_REQUESTS_IN_FLIGHT.saturating_sub(busy_ids.len() + queued_count);
-            for index in 0..entries.len() {
+            let (mut indexes, mut deferred_indexes) = ((0..entries.len()).map(|index| (index, false)), VecDeque::new());
+            while let Some((index, is_deferred)) = indexes.next().or_else(|| deferred_indexes.pop_front()) {
                 let entry = &mut entries[index];
                 if entry.is_live != is_live {
                     continue;
@@ -191,6 +200,17 @@ impl ActionSession {
                 {
                     step.output.needs_session = true;
                     continue;
+                }
+                if !is_deferred {
+                    let members = followers.iter().chain([&index]).map(|&member| &entries[member]);
+                    let answer = self.full_answers.get(&entries[index].submission.request_id).copied();
+                    let repetition = filter.classify_request(step, &entries[index], members, answer)?;
+                    if repetition != Repetition::Due {
+                        deferred_indexes.extend((repetition == Repetition::Deferred).then_some((index, true)));
+                        step.output.needs_session |=
+                            entries[index].awaits_capacity.as_mut().is_some_and(std::mem::take);
+                        continue;
+                    }
                 }
                 let expires_soon = followers.iter().chain([&index]).any(|&member| {
                     let progress = &entries[member].progress;
@@ -265,6 +285,7 @@ impl ActionSession {
                 (free_count, byte_count) = (free_count - 1, byte_count + request_bytes);
             }
         }
+        self.repetition_deadline_ms = filter.deadline_ms;
         for (request, _) in &mut requests {
             has_released |= self.add_followers(step, entries, &groups, request)?;
         }
@@ -289,19 +310,12 @@ impl ActionSession {
 
     /// Removes the waits that are over, and those of the actions that have ended.
     fn end_waits(&mut self, step: &mut Step<'_, '_>, entries: &mut [Entry], cursor_position: Position) -> Result<()> {
+        if self.full_answers.len() > entries.len() {
+            let request_ids = BTreeSet::from_iter(entries.iter().map(|entry| &entry.submission.request_id));
+            self.full_answers.retain(|request_id, _| request_ids.contains(request_id));
+        }
         if self.waiting.is_empty() {
             return Ok(());
-        }
-        let (mut hold_room, mut approval_room, mut outbox_room, mut is_restore_over) = (0, 0, 0, false);
-        let needs_room = |(wait, _): &(Wait, bool)| {
-            matches!(wait, Wait::Room | Wait::ApprovalRoom | Wait::OutboxRoom | Wait::RestoreEnd)
-        };
-        if cursor_position >= self.full_position && self.waiting.values().any(needs_room) {
-            hold_room = contract::count_free_hold_slots(step.transaction)?.saturating_sub(self.in_flight.len());
-            approval_room = contract::count_free_approval_slots(step.transaction, &step.principal.member)?
-                .saturating_sub(self.in_flight.len());
-            outbox_room = contract::count_free_outbox_slots(step.transaction)?.saturating_sub(self.in_flight.len());
-            is_restore_over = restore::get_awaited_devices(step.transaction)?.is_none();
         }
         // The gate has asked for the payloads of these actions, and of these groups.
         let (mut owed_ids, mut owed_group_ids) = (BTreeSet::new(), BTreeSet::new());
@@ -316,8 +330,6 @@ impl ActionSession {
             else {
                 continue;
             };
-            let slot_count = entry.submission.get_group().map_or(1, |group| group.request_ids.len());
-            let take_slot = |room: &mut usize| room.checked_sub(slot_count).map(|rest| *room = rest).is_some();
             let is_over = match &mut wait {
                 _ if owed_ids.contains(&entry.id)
                     || entry.get_held_group_id().is_some_and(|id| owed_group_ids.contains(id)) =>
@@ -335,10 +347,6 @@ impl ActionSession {
                         && (entry.progress.phase.is_replicated()
                             && restore::get_awaited_devices(step.transaction)?.is_none())
                 }
-                Wait::Room => take_slot(&mut hold_room),
-                Wait::ApprovalRoom => take_slot(&mut approval_room),
-                Wait::OutboxRoom => take_slot(&mut hold_room) || take_slot(&mut outbox_room),
-                Wait::RestoreEnd => is_restore_over || take_slot(&mut hold_room),
                 Wait::Permit { cursor_position: position } => *position != cursor_position,
                 Wait::Record { position } | Wait::Policy { position } => cursor_position >= *position,
                 Wait::Retry { deadline_ms } => *deadline_ms <= step.now.boot_time.uptime_ms,

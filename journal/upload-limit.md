@@ -12,5 +12,4 @@ sessions, but an admitted session read a whole frame before it was charged. A fr
 | A permit for each read | Rejected on paper: a household waits for one permit, so its complete upload would wait behind a read that only that upload can unblock |
 | **Charge on arrival, and stop reading large frames while complete uploads fill the limit** | Chosen. A commit frees those bytes without any read, so it cannot deadlock. A blocked session tries again every 100 ms and gets keepalives |
 
-Incomplete frames count toward overload, which refuses new bulk sessions and delays downloads. They stop no admitted session, so
-many slow uploads at once can still exceed the limit, by one frame each.
+Many slow uploads at once still exceeded the limit, by one frame each, until [the spool](slow-clients.md).

@@ -54,6 +54,8 @@ pub struct ExportContext {
     pub archive: Option<Repository>,
     /// The export reads the running archive, whose erasures the current log has too.
     pub is_source_archive: bool,
+    /// The export fails before its temporary files leave less free space.
+    pub reserve_bytes: u64,
 }
 
 /// What one session shows of the reports that a restore awaits.
@@ -87,7 +89,9 @@ pub async fn export_household<F: Future<Output = Option<Repository>>>(
         ) => find_image_read_at(repository, household, time_ms).await?.ok_or(error)?,
         result => result?,
     };
-    let mut items = ExportedItems::read_image(repository, household, &image, scope_name, spool_directory).await?;
+    let directory =
+        crate::sorted_versions::SpoolDirectory { path: spool_directory.into(), reserve_bytes: context.reserve_bytes };
+    let mut items = ExportedItems::read_image(repository, household, &image, scope_name, &directory).await?;
     let exists = matches!(current_log, CurrentLog::Head(_));
     if !exists || !context.is_source_archive {
         let (records, is_complete) =

@@ -1,6 +1,6 @@
 //! The items of an export, whose keys and values may exceed the memory.
 
-use std::{collections::BTreeMap, path::Path};
+use std::collections::BTreeMap;
 
 use homestate_core::{
     Cursor, HouseholdId,
@@ -13,14 +13,13 @@ use homestate_core::{
     token::is_under_prefix,
     view::ItemView,
 };
-use roaring::RoaringTreemap;
 
 use crate::{
     ErasureRecords, Repository, Result,
     export::visit_records,
     image::HouseholdImage,
     repository::run_blocking,
-    sorted_versions::{LocatedVersion, Merge, RangeFile, SortedVersions},
+    sorted_versions::{LocatedVersion, Merge, RangeFile, SortedVersions, SpoolDirectory},
 };
 
 /// Yields the items of one scope in key order. Those of a private scope stay encrypted. It may block on the disk.
@@ -29,6 +28,7 @@ pub struct ExportedItems {
     versions: SortedVersions,
     merge: Merge,
     values: RangeFile,
+    spool_directory: SpoolDirectory,
     /// `None` for the default scope.
     scope_id: Option<ScopeId>,
     omitted_scopes: Vec<ScopeRecord>,
@@ -46,7 +46,7 @@ impl ExportedItems {
         household: HouseholdId,
         image: &HouseholdImage,
         scope_name: Option<&str>,
-        spool_directory: &Path,
+        spool_directory: &SpoolDirectory,
     ) -> Result<Self> {
         let (mut versions, mut scopes) = (SortedVersions::new(spool_directory), BTreeMap::new());
         let mut applied_erasures = ErasureRecords::default();
@@ -66,7 +66,7 @@ impl ExportedItems {
             |name| scope::find_scope_record(&scopes, name, "it did not exist at that time").map(|record| record.id);
         let scope_id = scope_name.map(find_id).transpose()?;
         let omitted_scopes = scopes.into_iter().filter(|_| scope_id.is_none()).collect();
-        let live_positions = run_blocking(|| find_live_positions(versions)).await?;
+        let live_positions = run_blocking(|| versions.find_live_positions(|state| !state.is_absent())).await?;
 
         let (mut versions, mut values) = (SortedVersions::new(spool_directory), RangeFile::new(spool_directory));
         let add_live_writes = |record: &Record| {
@@ -82,12 +82,14 @@ impl ExportedItems {
             values.append_bytes(&buffer)
         };
         visit_records(repository, household, image, add_live_writes).await?;
+        let spool_directory = spool_directory.clone();
         run_blocking(move || {
             let (merge, later_erasures) = (versions.start_merge()?, Erasures::default());
             Ok(Self {
                 merge,
                 versions,
                 values,
+                spool_directory,
                 scope_id,
                 omitted_scopes,
                 applied_erasures,
@@ -128,8 +130,8 @@ impl ExportedItems {
     }
 
     /// Yields, in key order, the current keys that the export lacks.
-    pub fn find_later_keys(&mut self, spool_directory: &Path) -> Result<impl Iterator<Item = Result<String>> + use<>> {
-        let (mut later_keys, mut merge) = (SortedVersions::new(spool_directory), self.versions.start_merge()?);
+    pub fn find_later_keys(&mut self) -> Result<impl Iterator<Item = Result<String>> + use<>> {
+        let (mut later_keys, mut merge) = (SortedVersions::new(&self.spool_directory), self.versions.start_merge()?);
         while let Some((key, state)) = self.versions.read_next_key(&mut merge)? {
             if state.is_marked && (state.is_absent() || self.later_erasures.covers(&key, 0)) {
                 later_keys.mark_key(&key)?;
@@ -211,15 +213,4 @@ fn add_scope_records(record: &Record, scopes: &mut BTreeMap<String, Option<Scope
         }
         Ok(())
     })
-}
-
-/// Returns the positions of the live versions of the items that are not absent.
-fn find_live_positions(mut versions: SortedVersions) -> Result<RoaringTreemap> {
-    let (mut merge, mut positions) = (versions.start_merge()?, RoaringTreemap::new());
-    while let Some((_, state)) = versions.read_next_key(&mut merge)? {
-        if !state.is_absent() {
-            positions.extend(state.versions.iter().map(|live| live.position));
-        }
-    }
-    Ok(positions)
 }

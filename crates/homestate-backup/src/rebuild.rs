@@ -60,7 +60,7 @@ pub(crate) async fn rebuild_households(
     let (buffer, mut heads) =
         (Mutex::new(EntryBuffer { target, attempt, entries: Vec::new(), byte_count: 0 }), Vec::new());
     for (id, image) in batch {
-        let image = image.compact_tail(repository, id).await?.unwrap_or(image);
+        let image = image.compact_tail(repository, id, target).await?.unwrap_or(image);
         let add_step = |step| {
             let buffer = &buffer;
             async move { buffer.lock().await.add_step(id, step).await }

@@ -8,13 +8,14 @@ use std::{
     collections::{BTreeMap, BinaryHeap, VecDeque},
     io::{Read, Seek, SeekFrom, Write},
     ops::Range,
-    path::Path,
+    path::PathBuf,
 };
 
 use homestate_core::{
     DeviceId, Position, Version,
     batch::{Operation, WriteHeader},
 };
+use homestate_fs::{FileSystem, SystemFileSystem};
 use serde::{Deserialize, Serialize};
 use tempfile::SpooledTempFile;
 
@@ -28,29 +29,57 @@ const MAX_MEMORY_BYTES: usize = 16 << 20;
 const RUN_BYTES: usize = 8 << 20;
 /// A merge holds one block of each run.
 const BLOCK_BYTES: usize = 8 << 10;
+/// The free space is read again after this many bytes.
+const SPACE_CHECK_BYTES: u64 = 1 << 20;
+
+/// Where temporary files go.
+#[derive(Clone, Debug)]
+pub(crate) struct SpoolDirectory {
+    pub path: PathBuf,
+    /// A write that would leave less free space fails.
+    pub reserve_bytes: u64,
+}
 
 /// An append-only temporary file.
 #[derive(Debug)]
-pub(crate) struct RangeFile(SpooledTempFile);
+pub(crate) struct RangeFile {
+    file: SpooledTempFile,
+    directory: SpoolDirectory,
+    /// The length for which the file is known to have room.
+    checked_length: u64,
+}
 
 impl RangeFile {
-    pub fn new(directory: &Path) -> Self {
-        Self(tempfile::spooled_tempfile_in(MAX_MEMORY_BYTES, directory))
+    pub fn new(directory: &SpoolDirectory) -> Self {
+        let file = tempfile::spooled_tempfile_in(MAX_MEMORY_BYTES, &directory.path);
+        Self { file, directory: directory.clone(), checked_length: MAX_MEMORY_BYTES as u64 }
     }
 
     pub fn get_length(&mut self) -> Result<u64> {
-        Ok(self.0.seek(SeekFrom::End(0))?)
+        Ok(self.file.seek(SeekFrom::End(0))?)
     }
 
     pub fn append_bytes(&mut self, bytes: &[u8]) -> Result<()> {
-        self.0.seek(SeekFrom::End(0))?;
-        Ok(self.0.write_all(bytes)?)
+        let length = self.get_length()?;
+        let end = length + bytes.len() as u64;
+        if end > self.checked_length {
+            let SpoolDirectory { path, reserve_bytes } = &self.directory;
+            let required_bytes = end + SPACE_CHECK_BYTES - if self.file.is_rolled() { length } else { 0 };
+            let free_bytes = SystemFileSystem::default().read_disk_space(path)?.available_bytes;
+            if free_bytes < reserve_bytes.saturating_add(required_bytes) {
+                let cause =
+                    format!("the node's disk has {free_bytes} bytes free, and a reserve of {reserve_bytes} bytes");
+                return Err(std::io::Error::new(std::io::ErrorKind::StorageFull, cause).into());
+            }
+            self.checked_length = end + SPACE_CHECK_BYTES;
+        }
+        Ok(self.file.write_all(bytes)?)
     }
 
     pub fn read_range(&mut self, range: Range<u64>) -> Result<Vec<u8>> {
         let mut bytes = vec![0; (range.end - range.start) as usize];
-        self.0.seek(SeekFrom::Start(range.start))?;
-        self.0.read_exact(&mut bytes)?;
+        self.file.seek(SeekFrom::Start(range.start))?;
+        self.file.read_exact(&mut bytes)?;
         Ok(bytes)
     }
 }
@@ -105,7 +134,7 @@ pub(crate) struct SortedVersions {
 }
 
 impl SortedVersions {
-    pub fn new(spool_directory: &Path) -> Self {
+    pub fn new(spool_directory: &SpoolDirectory) -> Self {
         let file = RangeFile::new(spool_directory);
         Self { buffer: BTreeMap::new(), buffer_bytes: 0, run_bytes: RUN_BYTES, file, runs: Vec::new() }
     }
@@ -151,6 +180,17 @@ impl SortedVersions {
             }
         }
         Ok(None)
+    }
+
+    /// Returns the positions of the live versions of the keys that `is_selected` accepts.
+    pub fn find_live_positions(mut self, is_selected: impl Fn(&KeyState) -> bool) -> Result<roaring::RoaringTreemap> {
+        let (mut merge, mut positions) = (self.start_merge()?, roaring::RoaringTreemap::new());
+        while let Some((_, state)) = self.read_next_key(&mut merge)? {
+            if is_selected(&state) {
+                positions.extend(state.versions.iter().map(|live| live.position));
+            }
+        }
+        Ok(positions)
     }
 
     fn update_key(&mut self, key: &str, update: impl FnOnce(&mut KeyState)) -> Result<()> {
@@ -227,10 +267,23 @@ mod tests {
     use super::*;
 
     #[test]
+    fn file_takes_nothing_of_the_disk_reserve() {
+        for (reserve_bytes, expected_error) in [(0, false), (u64::MAX / 2, true)] {
+            let mut file = RangeFile::new(&SpoolDirectory { path: std::env::temp_dir(), reserve_bytes });
+            file.append_bytes(&vec![0; MAX_MEMORY_BYTES]).unwrap();
+            let result = file.append_bytes(&[0]);
+            assert_eq!((result.is_err(), file.file.is_rolled()), (expected_error, !expected_error));
+        }
+    }
+
+    #[test]
     fn merge_equals_a_fold_in_memory_for_any_run_size() {
         for run_bytes in [1, 5_000, 50_000, RUN_BYTES] {
             let (directory, mut random) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(1));
-            let mut sorted = SortedVersions { run_bytes, ..SortedVersions::new(directory.path()) };
+            let mut sorted = SortedVersions {
+                run_bytes,
+                ..SortedVersions::new(&SpoolDirectory { path: directory.path().into(), reserve_bytes: 0 })
+            };
             let mut expected = BTreeMap::<String, (Vec<LiveVersion>, bool)>::new();
             for position in 1..3_000 {
                 let key = "é".repeat(random.random_range(0..200));

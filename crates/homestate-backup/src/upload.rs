@@ -140,7 +140,7 @@ impl<T: LedShard> Uploader<'_, T> {
             (household.get_id(), Instant::now(), household.get_head(), self.repository);
         let spool_directory = self.target.get_spool_directory();
         let image = replay_household(repository, id, ReplayOptions::default(), None, spool_directory).await?.image;
-        let image = image.compact_log(repository, id).await?;
+        let image = image.compact_log(repository, id, self.target).await?;
         if image.head != head {
             return Err(self.target.build_interruption(format!("household {id} has unarchived writes")));
         }

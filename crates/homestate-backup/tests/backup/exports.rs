@@ -27,6 +27,7 @@ impl Node {
             highest_generation,
             archive: Some(self.repository.clone()),
             is_source_archive: true,
+            reserve_bytes: 0,
         }
     }
 

@@ -72,13 +72,14 @@ pub async fn export_household(
         };
         let is_source_archive = is_archive && get_running_archive(node).is_some();
         let highest_generation = node.storage.get_shard_status(household.shard).highest_generation;
+        let reserve_bytes = node.storage.read_free_space().map_err(NodeError::from_storage)?.reserve_bytes;
         let open_location = |location: String| async move { open_repository(&location).await.ok() };
         let mut items = homestate_backup::export_household(
             &repository,
             household,
             body.scope.as_deref(),
             body.time_ms,
-            ExportContext { current_log, highest_generation, archive, is_source_archive },
+            ExportContext { current_log, highest_generation, archive, is_source_archive, reserve_bytes },
             &node.config.data_directory,
             open_location,
         )
@@ -89,8 +90,7 @@ pub async fn export_household(
         let mut later_keys = None;
         if body.with_deletions && head > 0 {
             add_current_keys(node, household, &mut items).await?;
-            let directory = node.config.data_directory.clone();
-            let find_keys = move || items.find_later_keys(&directory).map(|keys| (items, Some(keys)));
+            let find_keys = move || items.find_later_keys().map(|keys| (items, Some(keys)));
             (items, later_keys) =
                 tokio::task::spawn_blocking(find_keys).await.map_err(NodeError::from_unavailable)??;
         }

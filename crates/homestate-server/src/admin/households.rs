@@ -1,6 +1,6 @@
 //! The handlers for households.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use axum::{
     Json,
@@ -8,13 +8,15 @@ use axum::{
     http::{HeaderMap, Uri},
 };
 use homestate_core::{
-    DeviceId, Error, HouseholdId, Principal, Role,
+    DeviceId, Error, HouseholdId, Principal, Role, Version,
     contract::{self, Policy},
     escrow::{self, BudgetDefinition, Period, PeriodLength},
     item::Item,
+    log::LogSource,
     membership, recovery,
     request::{Request, Response},
     restore,
+    view::ItemView,
 };
 use homestate_net::{Invite, InviteSecret};
 use tokio::time::timeout;
@@ -275,26 +277,46 @@ pub async fn get_replica_digest(
         Some(_) => node.digest_permits.acquire().await.ok(),
         None => None,
     };
-    node.read_replica(household, |log| {
+    node.query_replica(household, |log| {
         let mut digest = ReplicaDigest { head: log.get_head()?, items: Vec::new(), truncated: true };
         let mut limit = DIGEST_FIRST_READ_ITEMS;
         while digest.truncated && digest.items.len() < DIGEST_PAGE_ITEMS {
             let after_key = digest.items.last().map(|item| item.key.as_str()).or(query.after_key.as_deref());
-            let items = log.list_items("", after_key, limit)?;
+            // A page without values has no read-ahead, so only one with a large conflict is read that way.
+            log.set_max_item_bytes(DIGEST_READ_BYTES, false);
+            let mut result = log.list_items("", after_key, limit);
+            if result.is_err() && log.get_oversized_item_bytes().is_some() {
+                log.set_max_item_bytes(DIGEST_READ_BYTES, true);
+                result = log.list_items("", after_key, limit);
+            }
+            let (items, mut omitted_digests) = (result?, HashMap::new());
+            for omitted in log.list_omitted_values() {
+                let value = log.read_omitted_value(omitted)?;
+                let build_error =
+                    || Error::Storage(format!("version {} was compacted during the digest", omitted.version));
+                omitted_digests.insert(omitted.version, compute_value_digest(&value.ok_or_else(build_error)?));
+            }
             digest.truncated = items.len() == limit;
             let value_bytes: usize = items.iter().flat_map(Item::iter_values).map(|value| value.len()).sum();
             limit = (DIGEST_READ_BYTES / (value_bytes / limit + 1)).clamp(1, DIGEST_PAGE_ITEMS);
-            digest.items.extend(items.into_iter().map(build_item_digest));
+            digest.items.extend(items.into_iter().map(|item| build_item_digest(item, &mut omitted_digests)));
         }
         Ok(postcard::to_stdvec(&digest)?)
     })
 }
 
-fn build_item_digest(item: Item) -> ItemDigest {
+fn compute_value_digest(value: &[u8]) -> ValueDigest {
+    ValueDigest { byte_count: value.len() as u32, crc32: crc32fast::hash(value) }
+}
+
+/// `omitted_digests` has those of the values that are empty in `item`, because it is too large to load.
+fn build_item_digest(item: Item, omitted_digests: &mut HashMap<Version, ValueDigest>) -> ItemDigest {
     let versions = item.versions.into_iter().map(|live| VersionDigest {
         version: live.version,
         device: live.device,
-        value: live.value.map(|value| ValueDigest { byte_count: value.len() as u32, crc32: crc32fast::hash(&value) }),
+        value: live
+            .value
+            .map(|value| omitted_digests.remove(&live.version).unwrap_or_else(|| compute_value_digest(&value))),
     });
     ItemDigest { key: item.key, versions: versions.collect() }
 }

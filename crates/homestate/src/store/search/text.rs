@@ -96,7 +96,10 @@ pub(super) fn build_expression(query: &str) -> Option<String> {
         let is_in_number = character.is_ascii_punctuation() && is_digit(index.wrapping_sub(1)) && is_digit(index + 1);
         words.push(if is_word_character(character) || character == '\u{ad}' || is_in_number { character } else { ' ' });
     }
-    let phrases = Vec::from_iter(words.split(' ').filter_map(build_phrase));
+    // Ranking visits every phrase for each occurrence of each phrase, so a repeated word would take quadratic time.
+    let mut seen_phrases = std::collections::HashSet::new();
+    let phrases = words.split(' ').filter_map(build_phrase);
+    let phrases = Vec::from_iter(phrases.filter(|phrase| seen_phrases.insert(phrase.to_lowercase())));
     (!phrases.is_empty()).then(|| phrases.join(" AND "))
 }
 
@@ -109,4 +112,14 @@ fn build_phrase(word: &str) -> Option<String> {
     let phrase = format!("\"{}\"", text.replace('"', " "));
     // A whole word matches both phrases, and so ranks above a longer one.
     Some(if is_prefix { format!("({phrase} OR {phrase} *)") } else { phrase })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn repeated_word_is_one_phrase() {
+        assert_eq!(build_expression(&"0 Scarf, scarf 0 red ".repeat(40)), build_expression("0 Scarf red"));
+    }
 }

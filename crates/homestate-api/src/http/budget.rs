@@ -50,7 +50,7 @@ pub async fn limit_memory(State(budget): State<MemoryBudget>, request: Request, 
     let (mut parts, body) = request.into_parts();
     let (access, share_name) = (find_access(parts.uri.path()), find_share_name(parts.uri.path()));
     let (is_paged, is_read) = (access == Access::ReadPage, access != Access::Write || parts.method == Method::GET);
-    let reservation = budget.create_reservation(share_name);
+    let mut reservation = budget.create_reservation(share_name);
     let declared_bytes = body.size_hint().exact().map(|length| length as usize);
     let mut reader = BodyReader { body, start: Instant::now(), byte_count: 0 };
     let mut bytes = Vec::new();
@@ -69,15 +69,13 @@ pub async fn limit_memory(State(budget): State<MemoryBudget>, request: Request, 
         result?;
     }
 
-    let mut _object_reservation = None;
     if let Some(object_budget) = budget.object_budget.as_ref().filter(|_| !is_small) {
         let object_bytes = OBJECT_BYTES * bytes.iter().filter(|byte| **byte == b'{').count();
         // The body's own reservation covers a few objects.
         if object_bytes > bytes.len() {
-            _object_reservation
-                .insert(object_budget.create_reservation(share_name))
-                .reserve_bytes(object_bytes)
-                .await?;
+            let object_reservation = object_budget.create_reservation(share_name);
+            object_reservation.reserve_bytes(object_bytes).await?;
+            reservation.object_reservation = Some(Box::new(object_reservation));
         }
     }
 

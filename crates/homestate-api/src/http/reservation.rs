@@ -63,7 +63,7 @@ impl MemoryBudget {
             share
         });
         let semaphores = share.into_iter().chain([self.permits.clone()]).collect();
-        MemoryReservation { semaphores, max_bytes, permits: Arc::default() }
+        MemoryReservation { semaphores, max_bytes, ..MemoryReservation::default() }
     }
 }
 
@@ -78,6 +78,8 @@ pub struct MemoryReservation {
     semaphores: Vec<Arc<Semaphore>>,
     max_bytes: usize,
     permits: Arc<Mutex<Vec<OwnedSemaphorePermit>>>,
+    /// In [`MemoryBudget::object_budget`]. It ends when this one shrinks.
+    pub(super) object_reservation: Option<Box<Self>>,
 }
 
 impl MemoryReservation {
@@ -106,6 +108,7 @@ impl MemoryReservation {
     }
 
     pub fn shrink_to(&self, byte_count: usize) {
+        self.object_reservation.iter().for_each(|reservation| reservation.shrink_to(0));
         for permit in self.lock_permits().iter_mut() {
             drop(permit.split(permit.num_permits().saturating_sub(self.count_permits(byte_count) as usize)));
         }

@@ -28,7 +28,8 @@ use homestate_api::{
 
 use super::{
     delivery::{RecordingBackend, ResponseReads, record_delivered_reads},
-    transfer::{export_lines, import_lines},
+    threads::ThreadLimits,
+    transfer::{TransferLimits, export_lines, import_lines},
     waiting::WaitingBudget,
 };
 
@@ -48,6 +49,8 @@ pub fn build_router(backend: LocalBackend, token: String, approval_token: String
         .route("/v1/effect/stream", get(stream_effects))
         .route("/v1/{*operation}", any(handle_operation).layer(middleware::from_fn_with_state(budget, limit_memory)))
         .route_layer(Extension(WaitingBudget::default()))
+        .route_layer(Extension(ThreadLimits::default()))
+        .route_layer(Extension(TransferLimits::default()))
         .route_layer(middleware::map_response(record_delivered_reads))
         .route_layer(middleware::from_fn_with_state(tokens, authenticate_request))
         .route("/openapi.json", get(async || Json(build_openapi_document(Availability::Device))))
@@ -101,11 +104,12 @@ async fn handle_operation(
     CallerBackend(backend): CallerBackend,
     Path(name): Path<String>,
     Extension(waiting_budget): Extension<WaitingBudget>,
+    Extension(threads): Extension<ThreadLimits>,
     request: Request,
 ) -> Result<Response> {
     // A write may cross an event on its way to the caller, so an event is no read.
     let reads = (backend.get_caller().remembers_responses() && name != CHANGE_STREAM_PATH).then(ResponseReads::default);
-    let backend = waiting_budget.wrap_backend(RecordingBackend(backend, reads.clone()), &request);
+    let backend = waiting_budget.wrap_backend(RecordingBackend(backend, reads.clone()), threads, &request);
     let response = serve_operation(backend, Availability::Device, &name, request).await?;
     Ok((reads.map(Extension), response).into_response())
 }

@@ -6,6 +6,7 @@ mod console;
 mod delivery;
 mod endpoint;
 mod http;
+mod threads;
 mod transfer;
 mod waiting;
 

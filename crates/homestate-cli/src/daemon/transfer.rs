@@ -3,11 +3,12 @@
 use std::{
     io::{self, BufRead, BufReader, BufWriter, Read, Seek, Write},
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 
 use axum::{
-    Json,
+    Extension, Json,
     body::Body,
     http::{Uri, header},
     response::{IntoResponse, Response},
@@ -17,11 +18,15 @@ use futures::{StreamExt, stream};
 use homestate_api::{Error, ErrorCode, Imported, Result, input::copy_text};
 use homestate_core::token::ReadToken;
 use tempfile::SpooledTempFile;
-use tokio::{sync::mpsc, task::block_in_place, time::timeout};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
+    task::block_in_place,
+    time::timeout,
+};
 use tokio_stream::wrappers::ReceiverStream;
 
-use super::http::CallerBackend;
-use crate::input::{CHUNK_BYTES, create_spool};
+use super::{http::CallerBackend, threads::ThreadLimits};
+use crate::input::CHUNK_BYTES;
 
 /// Has `scope=NAME`, as in a query, for each scope of the member that an export of the default scope omits.
 pub(super) const OMITTED_SCOPES_HEADER: &str = "homestate-omitted-scopes";
@@ -37,6 +42,37 @@ const MAX_EXPORT_WAIT: Duration = Duration::from_secs(1);
 /// The spool of an export leaves this much of the disk for the store.
 const MIN_FREE_BYTES: u64 = 64 << 20;
 const EXPORT_POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// Each holds a thread, a descriptor and a few chunks for as long as its client takes.
+const MAX_TRANSFER_COUNT: usize = 128;
+/// Each holds a snapshot and megabytes of read-ahead, until it has sent or spooled its lines.
+const MAX_READING_EXPORT_COUNT: usize = 4;
+const PERMIT_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Clone)]
+pub struct TransferLimits {
+    transfers: Arc<Semaphore>,
+    reading_exports: Arc<Semaphore>,
+}
+
+impl Default for TransferLimits {
+    fn default() -> Self {
+        let [transfers, reading_exports] =
+            [MAX_TRANSFER_COUNT, MAX_READING_EXPORT_COUNT].map(Semaphore::new).map(Arc::new);
+        Self { transfers, reading_exports }
+    }
+}
+
+async fn acquire_permit(semaphore: Arc<Semaphore>) -> Result<OwnedSemaphorePermit> {
+    let permit = timeout(PERMIT_TIMEOUT, semaphore.acquire_owned()).await.ok().and_then(|result| result.ok());
+    permit.ok_or_else(|| {
+        Error::new(ErrorCode::Unavailable, "too many imports and exports are running; this one did not run")
+    })
+}
+
+/// Returns a buffer that becomes an unnamed file in `directory` once it exceeds one chunk.
+fn create_spool(directory: &Path) -> SpooledTempFile {
+    tempfile::spooled_tempfile_in(CHUNK_BYTES, directory)
+}
 
 #[derive(serde::Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -64,8 +100,15 @@ fn parse_query<T: serde::de::DeserializeOwned>(uri: &Uri, parameter_names: &str)
 }
 
 /// The whole body is spooled first, because an import is one transaction.
-pub async fn import_lines(CallerBackend(backend): CallerBackend, uri: Uri, body: Body) -> Result<Json<Imported>> {
+pub async fn import_lines(
+    CallerBackend(backend): CallerBackend,
+    Extension(limits): Extension<TransferLimits>,
+    Extension(threads): Extension<ThreadLimits>,
+    uri: Uri,
+    body: Body,
+) -> Result<Json<Imported>> {
     let ImportParameters { scope, overwrite } = parse_query(&uri, "scope and overwrite=true")?;
+    let _transfer_permit = acquire_permit(limits.transfers).await?;
     let directory = backend.get_device().get_directory().unwrap_or(Path::new("."));
     let mut spool = create_spool(directory);
     let build_spool_error = |error| Error::new(ErrorCode::Internal, format!("cannot spool the import: {error}"));
@@ -90,6 +133,7 @@ pub async fn import_lines(CallerBackend(backend): CallerBackend, uri: Uri, body:
         decoded.rewind().map_err(build_spool_error)?;
         lines = BufReader::with_capacity(CHUNK_BYTES, decoded);
     }
+    let _permit = threads.acquire_long_permit().await;
     backend.import_lines(scope.as_deref(), overwrite, lines).map(Json)
 }
 
@@ -158,8 +202,14 @@ impl Write for ChunkSender {
 }
 
 /// A failure after the first chunk ends the response without its last chunk, which a client reports as an error.
-pub async fn export_lines(CallerBackend(backend): CallerBackend, uri: Uri) -> Result<Response> {
+pub async fn export_lines(
+    CallerBackend(backend): CallerBackend,
+    Extension(limits): Extension<TransferLimits>,
+    uri: Uri,
+) -> Result<Response> {
     let ExportParameters { scope } = parse_query(&uri, "scope")?;
+    let transfer_permit = Arc::new(acquire_permit(limits.transfers).await?);
+    let (reading_permit, thread_permit) = (acquire_permit(limits.reading_exports).await?, transfer_permit.clone());
     let omitted_scopes =
         if scope.is_none() { block_in_place(|| backend.get_device().list_own_scopes())? } else { Vec::new() };
     let omitted_scopes = serde_urlencoded::to_string(Vec::from_iter(omitted_scopes.iter().map(|name| ("scope", name))))
@@ -167,6 +217,7 @@ pub async fn export_lines(CallerBackend(backend): CallerBackend, uri: Uri) -> Re
     let ((sender, mut receiver), caller) = (mpsc::channel(MAX_QUEUED_CHUNKS), backend.get_caller());
     let (reads_sender, command_reads) = std::sync::mpsc::channel();
     let export = tokio::task::spawn_blocking(move || {
+        let _permit = thread_permit;
         let directory = backend.get_device().get_directory().unwrap_or(Path::new(".")).to_owned();
         let spool = Some(create_spool(&directory));
         let mut output = ChunkSender { sender, spool, spooled_bytes: 0, directory, remaining_wait: MAX_EXPORT_WAIT };
@@ -178,6 +229,7 @@ pub async fn export_lines(CallerBackend(backend): CallerBackend, uri: Uri) -> Re
         };
         let writer = BufWriter::with_capacity(CHUNK_BYTES, &mut output);
         let result = backend.get_device().export_scope(scope.as_deref(), writer, begin_reads);
+        drop(reading_permit);
         let result = result
             .map_err(Error::from)
             .and_then(|tokens| output.send_spool().map(|()| tokens).map_err(build_spool_error));
@@ -186,6 +238,7 @@ pub async fn export_lines(CallerBackend(backend): CallerBackend, uri: Uri) -> Re
     });
     let first_chunk = receiver.recv().await.transpose()?;
     let end = async move {
+        let _permit = transfer_permit;
         let tokens = export.await.map_err(|error| Error::new(ErrorCode::Internal, error))?;
         caller.record_reads(&tokens.filter(|_| caller.remembers_responses()).unwrap_or_default());
         Ok(Bytes::new())

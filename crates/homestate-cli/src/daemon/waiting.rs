@@ -9,6 +9,8 @@ use homestate_api::{
     http::{MemoryBudget, MemoryReservation, SMALL_BODY_BYTES},
 };
 
+use super::threads::ThreadLimits;
+
 /// Twice the size of the unfinished actions that a store accepts.
 const WAITING_BUDGET_BYTES: usize = 128 << 20;
 
@@ -23,15 +25,22 @@ impl Default for WaitingBudget {
 
 impl WaitingBudget {
     /// Returns the backend for `request`, whose body is complete.
-    pub fn wrap_backend<B>(self, backend: B, request: &HttpRequest) -> WaitingBackend<B> {
+    pub fn wrap_backend<B>(self, backend: B, threads: ThreadLimits, request: &HttpRequest) -> WaitingBackend<B> {
         let reservation = MemoryReservation::from_extensions(request.extensions());
-        WaitingBackend { backend, budget: self.0, reservation, body_bytes: request.body().size_hint().lower() as usize }
+        WaitingBackend {
+            backend,
+            threads,
+            budget: self.0,
+            reservation,
+            body_bytes: request.body().size_hint().lower() as usize,
+        }
     }
 }
 
 #[derive(Clone)]
 pub(super) struct WaitingBackend<B> {
     backend: B,
+    threads: ThreadLimits,
     budget: MemoryBudget,
     /// The request's part of the common budget.
     reservation: MemoryReservation,
@@ -40,6 +49,7 @@ pub(super) struct WaitingBackend<B> {
 
 impl<B: Backend> Backend for WaitingBackend<B> {
     async fn execute(&self, request: Request) -> Result<Response> {
+        let _permit = self.threads.acquire_permit(&request).await;
         let may_wait = matches!(
             request,
             Request::SubmitAction(_) | Request::SubmitGroup(_) | Request::ReportOutcome(_) | Request::SetPolicy(_)

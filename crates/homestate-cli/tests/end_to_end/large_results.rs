@@ -69,6 +69,35 @@ fn unread_output_blocks_no_write() {
 }
 
 #[test]
+fn stalled_transfers_take_little_of_a_daemons_memory() {
+    const CLIENT_COUNT: usize = 16;
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    let lines = build_lines(&"x".repeat(4_000));
+    laptop.run_with_input(&["import", "-"], &lines).expect_json(0);
+    let daemon = laptop.start_daemon(&["--offline"]);
+    let read_resident_mib = || {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", daemon.get_pid())).unwrap();
+        let size = status.lines().find_map(|line| line.strip_prefix("RssAnon:")?.strip_suffix("kB")).unwrap();
+        size.trim().parse::<u64>().unwrap() >> 10
+    };
+    let send_request = |target: &str, declared_bytes: usize, body: &str| {
+        let (address, token) = (daemon.get_field("http_address"), daemon.get_field("token"));
+        let mut stream = std::net::TcpStream::connect(address).unwrap();
+        let head = format!("{target} HTTP/1.1\r\nHost: {address}\r\nAuthorization: Bearer {token}\r\n");
+        let request = format!("{head}Content-Length: {declared_bytes}\r\n\r\n{body}");
+        std::io::Write::write_all(&mut stream, request.as_bytes()).unwrap();
+        stream
+    };
+    let initial_mib = read_resident_mib();
+    let _imports = [(); 3 * CLIENT_COUNT].map(|()| send_request("POST /v1/import", lines.len(), &lines[..4_000_000]));
+    let mut exports = [(); CLIENT_COUNT].map(|()| send_request("GET /v1/export", 0, ""));
+    exports.iter_mut().for_each(|stream| stream.read_exact(&mut [0]).unwrap());
+    let growth_mib = read_resident_mib().saturating_sub(initial_mib);
+    assert!(growth_mib < 128, "{growth_mib} MiB");
+}
+
+#[test]
 fn pages_show_writes_between_them_and_a_cursor_fits_only_its_operation() {
     let fixture = Fixture::start();
     let [laptop, phone] = fixture.join_owners(["laptop", "phone"]);

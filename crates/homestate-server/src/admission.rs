@@ -221,9 +221,12 @@ impl Admission {
         self.get_byte_count() >= self.config.max_bulk_bytes.saturating_add(margin_bytes)
     }
 
-    /// Reports whether a new session that needs bulk work should be refused.
-    pub fn is_overloaded(&self) -> bool {
-        self.exceeds_limits(&self.state.lock())
+    /// Reports whether a new session that needs bulk work should be refused. Its `own_bytes` are not counted, because it
+    /// would bring them again at every attempt.
+    pub fn is_overloaded(&self, own_bytes: usize) -> bool {
+        let state = self.state.lock();
+        state.count_waiting_households() >= self.config.max_bulk_waiter_count
+            || state.byte_count.saturating_sub(own_bytes) >= self.config.max_bulk_bytes
     }
 
     /// Reports whether a new handshake may wait so long that its device would take the node for silent.
@@ -398,7 +401,7 @@ mod tests {
     fn byte_limit_delays_downloads_and_not_uploads() {
         let admission = build_admission(100);
         let charge = admission.charge_bytes(100);
-        assert!(admission.is_overloaded());
+        assert!(admission.is_overloaded(0));
         let mut download = admission.enqueue(Download);
         assert!(admission.enqueue(Upload).try_recv().is_ok());
         assert!(download.try_recv().is_err());

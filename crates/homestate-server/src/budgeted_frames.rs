@@ -32,6 +32,8 @@ use crate::{
 
 /// The authority stores each preview in the log, so a spooled frame yields only this much at a time until its stream ends.
 const MAX_SPOOLED_PREVIEW_BYTES: usize = 12 << 10;
+/// A shorter frame often arrives in one read, and then needs no reservation.
+const MIN_EARLY_CHARGE_BYTES: usize = 128 << 10;
 /// Covers the fields of a message that a preview depends on.
 const FRAME_START_BYTES: usize = 64;
 
@@ -99,6 +101,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin> BudgetedFrames<S> {
         self.framed.received_bytes()
     }
 
+    pub fn get_charged_bytes(&self) -> usize {
+        self.input_bytes + self.output_bytes
+    }
+
     /// See [`Framed::poll_frame_length`].
     pub fn poll_frame_length(&mut self, context: &mut Context<'_>) -> Poll<Result<usize>> {
         match &self.spooled_input {
@@ -108,6 +114,13 @@ impl<S: AsyncRead + AsyncWrite + Unpin> BudgetedFrames<S> {
     }
 
     pub fn poll_receive_frame(&mut self, context: &mut Context<'_>) -> Poll<Result<Frame>> {
+        // A long frame that has no room then never gets a buffer, which the allocator would keep.
+        if self.charge.get_admission().is_memory_scarce()
+            && self.spooled_input.is_none()
+            && (MIN_EARLY_CHARGE_BYTES..=MAX_MESSAGE_BYTES).contains(&ready!(self.framed.poll_frame_length(context))?)
+        {
+            self.charge_input()?;
+        }
         if self.spooled_input.is_some() {
             return self.poll_spooled_frame(context);
         }

@@ -1,4 +1,4 @@
-//! The bounds on replica digests, and on the small frames of a backlog.
+//! The bounds on replica digests, on a restore's memory, and on the small frames of a backlog.
 
 use homestate_core::{
     item::PreparedWrite,
@@ -6,7 +6,10 @@ use homestate_core::{
     wire::{CloseReason, Message},
 };
 
-use crate::fixture::{Client, Closed, Cluster};
+use crate::{
+    fixture::{Client, Closed, Cluster},
+    slow_links::build_transaction,
+};
 
 fn build_write(key: String, value: Vec<u8>) -> PreparedWrite {
     PreparedWrite { key, value: Some(value.into()), basis: Default::default() }
@@ -31,6 +34,37 @@ async fn concurrent_digests_of_several_pages_are_complete_and_share_few_threads(
     // A digest in progress occupies a thread, which the runtime then keeps for 10 s.
     let thread_count = count_threads();
     assert!(thread_count < initial_count + DIGEST_COUNT / 2, "{initial_count} threads became {thread_count}");
+}
+
+#[tokio::test]
+async fn restore_of_a_long_tail_holds_no_table_of_every_key() {
+    let (mut cluster, location) =
+        (Cluster::start_with(|options| options.nodes.truncate(1)).await, tempfile::tempdir().unwrap());
+    let household = cluster.create_household().await;
+    let write_items = async |prefix: &str, transaction_count, write_count, value_bytes| {
+        let mut client = cluster.connect(1, household, 1).await;
+        for index in 0..transaction_count {
+            client
+                .send_request(build_transaction(&format!("{prefix}/{index}"), write_count, value_bytes))
+                .await
+                .unwrap();
+        }
+    };
+    write_items("note", 150, 10_000, 1).await;
+    assert_eq!(cluster.run_command(&format!("cluster backup --location {}", location.path().display())).await.0, 0);
+    write_items("photo", 18, 1, 1_000_000).await;
+    assert_eq!(cluster.run_command(&format!("household delete --household {household} --yes")).await.0, 0);
+    cluster.processes.signal_node(1, libc::SIGTERM).unwrap();
+    crate::fixture::wait_until("the node has stopped", async || !cluster.processes.reap_exited().unwrap().is_empty())
+        .await;
+    cluster.processes.start_node(1).unwrap();
+    cluster.processes.wait_until_healthy().await.unwrap();
+
+    let initial_mib = cluster.read_peak_mib(1);
+    let (exit_code, report) = cluster.run_command(&format!("cluster restore --household {household}")).await;
+    // The table took 470 bytes for each key, or 670 MiB.
+    let growth_mib = cluster.read_peak_mib(1) - initial_mib;
+    assert!(exit_code == 0 && growth_mib < 450, "{growth_mib} MiB: {report}");
 }
 
 /// Returns frames of 1 kB, each of which is too small to need a permit by itself.

@@ -23,7 +23,7 @@ async fn start_cluster(max_bulk_bytes: usize) -> Cluster {
     .await
 }
 
-fn build_transaction(prefix: &str, write_count: usize, value_bytes: usize) -> Request {
+pub fn build_transaction(prefix: &str, write_count: usize, value_bytes: usize) -> Request {
     let build_write = |index| {
         let value = Vec::from_iter(rand::random_iter::<u8>().take(value_bytes));
         PreparedWrite { key: format!("{prefix}/{index}"), value: Some(value.into()), basis: Default::default() }
@@ -159,4 +159,16 @@ async fn sessions_that_await_the_archive_leave_room_for_an_active_device() {
             }
         }
     }
+}
+
+#[tokio::test]
+async fn idle_node_admits_a_session_whose_own_frame_exceeds_the_limit() {
+    let cluster = start_cluster(5_000).await;
+    let household = cluster.create_household().await;
+    let (leader, _) = cluster.find_leader_and_follower(household).await;
+    // The frame arrives with `Hello`, so the node reads it before the session can catch up.
+    let backlog = vec![Message::Request { id: 1, request: build_transaction("note", 1, 8_000) }];
+    let (address, credentials) =
+        (&cluster.get_node(leader).device_address, cluster.issue_credentials(household, DeviceId(1), 0));
+    Client::connect_with_backlog(address, &credentials, backlog).await.wait_for_key("note/0").await;
 }

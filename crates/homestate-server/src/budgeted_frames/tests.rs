@@ -56,7 +56,7 @@ async fn unread_output_stays_within_its_share_and_arrives_in_order() {
             assert!(local.poll_flush(&mut create_context()).is_pending());
         }
     }
-    assert!(!fixture.admission.is_overloaded() && fixture.spool.get_byte_count() > 16_000_000);
+    assert!(!fixture.admission.is_overloaded(0) && fixture.spool.get_byte_count() > 16_000_000);
     for (mut local, remote) in links {
         let mut remote = Framed::new(remote, MAX_MESSAGE_BYTES);
         let receive_all = async {

@@ -220,8 +220,11 @@ impl HostIo for NodeIo<'_> {
             && self.check_eviction(connection).is_ok()
     }
 
-    fn check_overload(&self) -> Option<CloseReason> {
-        self.node.admission.is_overloaded().then(|| self.node.refuse_for_overload())
+    fn check_overload(&self, connection: &Box<Connection>, upload_bytes: usize) -> Option<CloseReason> {
+        self.node
+            .admission
+            .is_overloaded(upload_bytes + connection.framed.get_charged_bytes())
+            .then(|| self.node.refuse_for_overload())
     }
 
     fn has_permit_waiters(&self) -> bool {

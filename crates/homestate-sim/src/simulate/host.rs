@@ -176,7 +176,7 @@ impl HostIo for SimulatedIo<'_> {
         Charge { total_bytes, byte_count }
     }
 
-    fn check_overload(&self) -> Option<CloseReason> {
+    fn check_overload(&self, _: &Socket, _: usize) -> Option<CloseReason> {
         self.settings.is_overloaded.then_some(CloseReason::Overloaded { retry_after_ms: 0 })
     }
 

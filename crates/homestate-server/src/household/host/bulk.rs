@@ -62,7 +62,11 @@ impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> 
     }
 
     /// Requests a permit if a session has bulk work. Refuses new sessions under overload.
-    pub(super) fn request_permit(&mut self, io: &impl HostIo, now_ms: u64) -> Option<PermitRequest> {
+    pub(super) fn request_permit(
+        &mut self,
+        io: &impl HostIo<Connection = Connection>,
+        now_ms: u64,
+    ) -> Option<PermitRequest> {
         if self.keepalive_start_ms.is_some() {
             return None;
         }
@@ -70,9 +74,7 @@ impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> 
         for index in 0..self.sessions.len() {
             let Some(class) = self.get_bulk_class(io.get_limits(), &self.sessions[index]) else { continue };
             let session = &mut self.sessions[index];
-            if !session.is_admitted
-                && let Some(reason) = io.check_overload()
-            {
+            if let Some(reason) = session.check_overload(io) {
                 session.ending = Some(Ending::Close(reason));
             } else {
                 session.is_admitted = true;
@@ -93,9 +95,7 @@ impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> 
     ) -> Option<u64> {
         let mut retry_ms = None;
         for session in self.sessions.iter_mut().filter(|session| session.is_upload_blocked) {
-            if !session.is_admitted
-                && let Some(reason) = io.check_overload()
-            {
+            if let Some(reason) = session.check_overload(io) {
                 session.ending = Some(Ending::Close(reason));
             } else {
                 send_keepalive(io, session, now_ms, now_ms);

@@ -116,8 +116,9 @@ pub trait HostIo {
         false
     }
 
-    /// Returns the reason to refuse a new session that needs bulk work, if the node is overloaded.
-    fn check_overload(&self) -> Option<CloseReason>;
+    /// Returns the reason to refuse a new session that needs bulk work, if the node is overloaded without its `connection`
+    /// and the `upload_bytes` that it has been charged.
+    fn check_overload(&self, connection: &Self::Connection, upload_bytes: usize) -> Option<CloseReason>;
 
     /// Reports whether any household waits for a permit that has not been granted.
     fn has_permit_waiters(&self) -> bool;

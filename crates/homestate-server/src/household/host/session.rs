@@ -1,7 +1,11 @@
 //! One device's connection at the leader: its bounded input and its output.
 
 use homestate_authority::{Authority, SessionId};
-use homestate_core::{DeviceId, Position, log::HouseholdLog, wire::Message};
+use homestate_core::{
+    DeviceId, Position,
+    log::HouseholdLog,
+    wire::{CloseReason, Message},
+};
 
 use super::{Ending, HostIo, Limits, OutputBuffer, presence::Presence};
 use crate::admission::Class;
@@ -37,8 +41,8 @@ pub(super) struct Session<Connection, Charge> {
     pub is_upload_blocked: bool,
     /// The last read stopped because the session waits for the archive. Its activation causes a step.
     is_waiting_input_blocked: bool,
-    /// A large frame that waits for a permit. Nothing further is read meanwhile.
-    held_upload: Option<Box<(Message, Charge)>>,
+    /// A large frame that waits for a permit, with its length. Nothing further is read meanwhile.
+    held_upload: Option<Box<(Message, usize, Charge)>>,
     /// The large frame in the authority's inbox.
     queued_upload: Option<Charge>,
     inbox_bytes: usize,
@@ -107,12 +111,18 @@ impl<Connection: OutputBuffer, Charge> Session<Connection, Charge> {
             self.backlog_bytes = self.backlog_bytes.map(|backlog_bytes| backlog_bytes.saturating_add(byte_count));
             let is_bulk_backlog = self.backlog_bytes > Some(limits.max_live_backlog_bytes);
             if byte_count > limits.max_live_bytes || (!has_permit && is_bulk_backlog) {
-                self.held_upload = Some(Box::new((message, io.charge_upload(byte_count))));
+                self.held_upload = Some(Box::new((message, byte_count, io.charge_upload(byte_count))));
             } else {
                 self.inbox_bytes += byte_count + FRAME_OVERHEAD_BYTES;
                 authority.receive(self.id, message);
             }
         }
+    }
+
+    /// Returns the reason to refuse the session's bulk work, if it is new and the node is overloaded.
+    pub fn check_overload(&self, io: &impl HostIo<Connection = Connection>) -> Option<CloseReason> {
+        let upload_bytes = self.held_upload.as_deref().map_or(0, |(_, byte_count, _)| *byte_count);
+        (!self.is_admitted).then(|| io.check_overload(&self.connection, upload_bytes)).flatten()
     }
 
     pub fn has_upload(&self) -> bool {
@@ -138,7 +148,7 @@ impl<Connection: OutputBuffer, Charge> Session<Connection, Charge> {
     /// Passes the held frame to the authority.
     pub fn admit_upload(&mut self, authority: &mut Authority) {
         assert!(self.has_upload(), "session {} has no upload to admit", self.id);
-        let (message, charge) = *self.held_upload.take().expect("asserted above");
+        let (message, _, charge) = *self.held_upload.take().expect("asserted above");
         authority.receive(self.id, message);
         (self.queued_upload, self.is_admitted) = (Some(charge), true);
     }

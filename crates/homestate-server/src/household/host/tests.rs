@@ -114,7 +114,7 @@ impl HostIo for TestIo {
 
     fn charge_upload(&self, _: usize) {}
 
-    fn check_overload(&self) -> Option<CloseReason> {
+    fn check_overload(&self, _: &TestConnection, _: usize) -> Option<CloseReason> {
         None
     }
 

@@ -127,6 +127,10 @@ impl HttpConnections {
             sleep(CHECK_INTERVAL).await;
             if is_idle() {
                 self.eviction.notified().await;
+                // A notification that no connection was idle for may outlast its shortage.
+                if self.permits.available_permits() > 0 {
+                    continue;
+                }
                 if is_idle() {
                     return;
                 }

@@ -48,7 +48,6 @@ pub(crate) const FIRST_START_VARIABLE: &str = "HOMESTATE_FIRST_START";
 
 /// Runs a node until SIGINT or SIGTERM. Call it outside any runtime.
 pub fn run_server(mut config: Config, secrets: NodeSecrets) -> Result<()> {
-    crate::allocator::configure_allocator();
     if let Err(error) = crate::raise_descriptor_limit() {
         tracing::warn!(%error, "cannot raise the descriptor limit");
     }

@@ -16,6 +16,8 @@ use bytes::Bytes;
 use homestate_executor::run_blocking;
 use parking_lot::Mutex;
 
+use crate::allocator::set_eager_release;
+
 /// The unit of a checksum, and so of a read.
 pub(crate) const BLOCK_BYTES: usize = 32 << 10;
 
@@ -61,6 +63,7 @@ impl Spool {
         let offset = state.iter_gaps().find(|gap| gap.end - gap.start >= byte_count)?.start;
         state.ranges.insert(offset, offset + byte_count);
         state.byte_count += byte_count;
+        set_eager_release(true);
         Some(Extent { spool: self.clone(), offset, capacity, length: 0, checksums: Vec::new() })
     }
 
@@ -76,6 +79,7 @@ impl Spool {
     pub fn free_disk_space(&self) -> io::Result<()> {
         let Some(file) = self.file.get() else { return Ok(()) };
         let mut state = self.state.lock();
+        set_eager_release(state.byte_count > 0);
         let released_end = std::mem::take(&mut state.released_end);
         let gaps = state.iter_gaps().map(|gap| gap.start..gap.end.min(released_end));
         let gaps = Vec::from_iter(gaps.filter(|gap| !gap.is_empty()));

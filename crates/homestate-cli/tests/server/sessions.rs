@@ -144,7 +144,11 @@ async fn invalid_input_closes_only_its_own_session() {
 #[tokio::test]
 async fn device_that_stops_reading_delays_no_other_and_overload_refuses_only_new_bulk() {
     const VALUE_COUNT: usize = 48;
-    let cluster = Cluster::start_with(|options| options.admission.max_bulk_bytes = 100_000).await;
+    // Without a spool, as on a full disk, unread output stays in memory.
+    let cluster = Cluster::start_with(|options| {
+        (options.admission.max_bulk_bytes, options.admission.max_spool_bytes) = (100_000, 0)
+    })
+    .await;
     let household = cluster.create_household().await;
     let (leader, _) = cluster.find_leader_and_follower(household).await;
     let mut writer = cluster.connect(leader, household, 1).await;

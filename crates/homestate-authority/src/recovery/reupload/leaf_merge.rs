@@ -110,7 +110,7 @@ pub(in crate::recovery) struct LeafMerge {
     limit: Option<VersionVector>,
     /// The pass, the index in `reports` and the index of the batch.
     steps: VecDeque<(Pass, usize, u64)>,
-    /// The direct predecessors of the staged writes that the log has.
+    /// The direct predecessors of the staged writes that the log has, and the versions that their copies would have.
     predecessors: FxHashSet<Version>,
     /// It follows the last of `steps`.
     scan: Option<LeafScan>,
@@ -227,7 +227,7 @@ impl LeafMerge {
                 selected.push(&copy, value);
                 copied_versions.extend((pass != Pass::Records).then_some(*version));
             }
-            predecessors.extend(header.supersedes.iter().copied());
+            predecessors.extend(header.supersedes.iter().flat_map(|&version| [version, get_copy_version(version)]));
             Ok::<_, Error>(())
         })?;
         self.predecessors.extend(predecessors);

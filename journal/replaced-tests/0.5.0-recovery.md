@@ -13,3 +13,5 @@
 | The checker's `add_awaited_writes` | Looser: after a gap *and* a waiver, any replica that never had a lost write may lack it until it has synchronized after an intact holder, and for good without one. Only leaves could. The simulator now records the holders at each gap | [A limit](../limits/dependency-after-override.md). `dependency_of_a_returned_write_may_be_missing_only_from_a_waiver_until_its_holder_has_reported` bounds it |
 | The checker's `check_removals` | Looser: a removal that was confirmed in a gap binds only once it is repeated | The gap destroys it. `removal_binds_unless_a_gap_has_lost_its_last_confirmation` bounds it |
 | The simulator's operator | It repeats a removal that a gap has lost, once the hold awaits that device | The simulator had discarded the device, so the hold never ended |
+| The simulator's `remove_awaited_device` | If the awaited device is the last full replica, the waiting store accepts the loss. It did nothing, and the seed failed | [A limit](../limits/replaced-or-copied-store.md) |
+| The checker's `add_repair` | A write that the store saved during its repair may take a new version, as an earlier unsent one may | No history had such a write |

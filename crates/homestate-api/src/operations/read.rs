@@ -72,7 +72,7 @@ pub struct ItemPage {
 impl ExecuteOnDevice for Get {
     async fn execute(self, backend: &LocalBackend) -> Result<Item> {
         // One index lookup is cheaper than `block_in_place`.
-        backend.get_device().read(|view| Ok(get_item(view, &self)))?
+        backend.get_device().read(|view| view.begin_item_access().map(|()| get_item(view, &self)))?
     }
 }
 

@@ -243,9 +243,12 @@ fn save_writes(
         Ok(versions)
     };
     Ok(block_in_place(|| {
-        device.write(|transaction| match id {
-            Some(id) => id.save_once(transaction, device.get_principal().device, save),
-            None => save(transaction),
+        device.write(|transaction| {
+            transaction.begin_item_access()?;
+            match id {
+                Some(id) => id.save_once(transaction, device.get_principal().device, save),
+                None => save(transaction),
+            }
         })
     })?)
 }

@@ -223,7 +223,10 @@ impl Losses {
                     self.returned_writes.entry(write.key).or_default().push(index);
                     continue;
                 }
-            } else if is_own && transaction.status != Status::Rejected && transaction.start_ns < damage_ns {
+            } else if is_own
+                && transaction.status != Status::Rejected
+                && transaction.start_ns < if transaction.client == store { repair.end_ns } else { damage_ns }
+            {
                 let is_claim_of_repair =
                     |(claimant, claim_ns)| claimant == store && (damage_ns + 1..=repair.end_ns).contains(&claim_ns);
                 if write.version.is_some_and(|version| iter_claims(household.events, version).any(is_claim_of_repair)) {

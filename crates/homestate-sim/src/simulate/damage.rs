@@ -87,6 +87,32 @@ impl Household {
         device.damage.add_damage(contents, &device.store)
     }
 
+    /// Sometimes reads or writes an item of the store at `index`, which is under repair.
+    pub(super) fn use_repairing_store(&mut self, cloud: &mut Cloud, index: usize) -> Result<()> {
+        // A leaf may be unable to tell which keys it holds.
+        if self.random.random() || !super::leaves::holds_name(&self.devices[index].store, super::workload::PREFIXES[0])
+        {
+            return Ok(());
+        }
+        self.devices[index].revision += 1;
+        match self.build_client(cloud, index, None).run_item_operation() {
+            Ok(saved) => {
+                self.history.count_event(if saved.is_some() {
+                    "device.write_in_repair"
+                } else {
+                    "device.read_in_repair"
+                });
+                let device = &self.devices[index];
+                if let Some((write, version)) = saved {
+                    self.damaged_writes.add_saved_write(device.history_index, &device.store, write, version);
+                }
+                Ok(())
+            }
+            Err(error) if matches!(error.downcast_ref(), Some(Error::Damaged(_))) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
     /// Returns the writes that the store at `index`, which is under repair, had and has lost.
     fn iter_destroyed_versions(&self, index: usize) -> impl Iterator<Item = Version> {
         let device = &self.devices[index];
@@ -101,7 +127,7 @@ impl Household {
         {
             for (index, awaited) in self.devices.iter().enumerate().filter(|(_, device)| device.has_lost_guard()) {
                 let id = awaited.get_id().to_string();
-                if matches!(waiting.store.get("rule/0"), Err(Error::Damaged(text)) if text.contains(&id)) {
+                if matches!(waiting.store.get_status(), Err(Error::Damaged(text)) if text.contains(&id)) {
                     let destroyed_versions = self.iter_destroyed_versions(waiting_index);
                     if lacks_any_version(&awaited.store, destroyed_versions)? {
                         return Ok(Some(index));
@@ -113,7 +139,7 @@ impl Household {
     }
 
     /// A store that has lost the write and its guard cannot answer for its former holder, so the operator removes its device, as the
-    /// error of the waiting repair asks.
+    /// error of the waiting repair asks. If it is the last full replica, the application accepts the loss instead.
     pub(super) fn remove_awaited_device(&mut self, cloud: &mut Cloud) -> Result<()> {
         if self.has_requests() {
             return Ok(());
@@ -129,6 +155,16 @@ impl Household {
             return Ok(());
         }
         self.lost_guard_wait_start_ms = None;
+        if self.kinds.contains(super::kinds::Kind::Leaves) && !self.has_other_full_replica(self.devices[index].get_id())
+        {
+            self.history.count_event("device.consent_for_repair");
+            let waiting = self.devices.iter_mut().filter(|device| device.store.is_repairing());
+            for device in waiting {
+                device.revision += 1;
+                device.store.set_accept_loss(true);
+            }
+            return Ok(());
+        }
         self.history.count_event("device.removal_for_repair");
         self.request_removal(cloud, index, index, true)
     }

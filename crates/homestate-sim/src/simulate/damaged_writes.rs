@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
-use homestate::{HouseholdId, Store, Version};
+use homestate::{HouseholdId, Store, Version, Write};
 use homestate_check::history::DeviceIndex;
 use homestate_core::{batch::Entry, knowledge::VersionVector, log::Replica as _, restore::may_be_copy_version};
 
@@ -93,6 +93,21 @@ impl DamagedWrites {
         }
         self.damages.push(Damage { store_index, pending_writes, intact_versions, seen_versions, is_repaired: false });
         Ok(())
+    }
+
+    /// Adds a write that `store` has saved during its repair.
+    pub fn add_saved_write(&mut self, store_index: DeviceIndex, store: &Store, write: Write, version: Version) {
+        let content = (write.key, store.get_principal().device, write.value.map(Vec::from));
+        if let Some(damage) = self.damages.iter_mut().rfind(|damage| damage.store_index == store_index) {
+            let identity = (content, store.get_clock().get_wall_time_ms());
+            damage.pending_writes.push(PendingWrite {
+                identity,
+                version,
+                supersedes: Vec::new(),
+                ends_transaction: true,
+            });
+            damage.intact_versions.insert(version);
+        }
     }
 
     /// Reports whether a store had seen `version` when it was damaged.

@@ -74,6 +74,9 @@ impl Household {
     /// Runs at most one operation of a device, and one of the cloud service.
     pub fn run_clients(&mut self, cloud: &mut Cloud) -> Result<()> {
         let index = self.random.random_range(0..self.devices.len());
+        if self.kinds.contains(Kind::RepairUse) && self.devices[index].store.is_repairing() {
+            self.use_repairing_store(cloud, index)?;
+        }
         if self.random.random_bool(0.25) && !self.devices[index].store.is_repairing() {
             let fresh_device = self.choose_fresh_device(index)?;
             if self.kinds.contains(Kind::Family)

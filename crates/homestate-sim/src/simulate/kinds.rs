@@ -74,6 +74,8 @@ pub enum Kind {
     Erasure,
     /// Disks fall below their reserve or hang, and the links to a server are slow. No seed draws it.
     Degradation,
+    /// Stores under repair read and write items. No seed draws it.
+    RepairUse,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -124,7 +126,7 @@ impl Kinds {
     pub fn add_features(&mut self, seed: u64) {
         use Kind::*;
         let mut random = SmallRng::seed_from_u64(!seed);
-        // A history cannot express a removal that a gap has undone, or what a gap and a waived report lose together.
+        // With a removal or an override, the checker must excuse much of what a gap loses.
         let may_have_gap = self.contains(RestoreCycle) && !self.contains(Removal) && !self.contains(Override);
         let gap_share = if may_have_gap { 0.4 } else { 0.0 };
         let shares =

@@ -97,6 +97,23 @@ impl Client<'_> {
         }
     }
 
+    /// Reads or writes one key of a store under repair. Returns a write with its version.
+    pub(super) fn run_item_operation(&mut self) -> Result<Option<(Write, homestate::Version)>> {
+        if self.random.random() {
+            return self.read_random().map(|_| None);
+        }
+        let key = self.choose_key();
+        let read = self.random.random_bool(0.7).then(|| self.read_key(key.clone())).transpose()?;
+        let value = self.random.random_bool(0.75).then(|| self.workload.generate_value(self.random));
+        let (hash, replaces) = (value.as_ref().map(hash_value), read.as_ref().map(|read| read.id));
+        let write = Write { key: key.clone(), value, replaces: read.map(|read| read.token) };
+        let version = self.device.store.save_write(write.clone())?;
+        let writes = vec![history::Write { key, value: hash, version: Some(convert_version(version)), replaces }];
+        let replica = self.device.get_replica();
+        self.history.record(Operation::Transaction { replica, writes, outcome: WriteOutcome::Saved });
+        Ok(Some((write, version)))
+    }
+
     fn choose_key(&mut self) -> String {
         loop {
             let key = self.workload.choose_key(self.random);

@@ -18,7 +18,11 @@ fn salvage_scopes(transaction: &StoreTransaction<'_>) -> Result<Vec<ScopeRecord>
 
 /// As [`scope::list_scopes`]. It also works on a store whose repair cannot end, which has only its export left.
 pub(super) fn list_scopes(transaction: &mut StoreTransaction<'_>) -> Result<Vec<ScopeRecord>> {
-    if is_repair_refused(transaction)? { salvage_scopes(transaction) } else { Ok(scope::list_scopes(transaction)?) }
+    if is_repair_refused(transaction)? {
+        return salvage_scopes(transaction);
+    }
+    transaction.begin_item_access()?;
+    Ok(scope::list_scopes(transaction)?)
 }
 
 impl Store {

@@ -160,6 +160,7 @@ impl StoreTransaction<'_> {
 
     /// As [`Self::get`], for the stored form of a key of any scope.
     pub(crate) fn get_stored_item(&mut self, key: &str) -> Result<ItemRead> {
+        self.begin_item_access()?;
         self.check_subscribed(key)?;
         let mut item = self.get_item(key)?;
         let token = ReadToken::for_item(&item, self.get_read_point()?);
@@ -187,6 +188,7 @@ impl StoreTransaction<'_> {
     #[doc(hidden)]
     pub fn add_stored_writes(&mut self, writes: &[Write]) -> Result<Vec<Version>> {
         limits::validate_transaction(writes.iter().map(|write| (write.key.as_str(), write.value.as_deref())))?;
+        self.begin_item_access()?;
         self.run_mutation(|this| {
             let versions = writes.iter().map(|write| {
                 let prepared = this.prepare_write(write)?;
@@ -291,7 +293,10 @@ impl StoreTransaction<'_> {
 
     pub(crate) fn get_prefix_token(&mut self, prefix: &str) -> Result<ReadToken> {
         self.flush_index()?;
-        let is_flagged = index::count_conflicts(self.connection, &KeyRange::for_prefix(prefix, None), 1)? > 0;
+        let is_flagged = match self.former_items {
+            Some(_) => !self.list_former_rows((prefix, None), RowFilter::Conflicts, |_| true)?.is_empty(),
+            None => index::count_conflicts(self.connection, &KeyRange::for_prefix(prefix, None), 1)? > 0,
+        };
         Ok(ReadToken::for_prefix(prefix, is_flagged, self.get_read_point()?))
     }
 }

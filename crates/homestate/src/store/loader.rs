@@ -19,7 +19,7 @@ use super::{
 use crate::{Error, Result};
 
 /// Stands for the delete marker that the authority will place before a put from below the purge horizon.
-const LOCAL_DELETE_MARKER: LiveVersion = LiveVersion {
+pub(super) const LOCAL_DELETE_MARKER: LiveVersion = LiveVersion {
     version: Version { actor: ActorId(0), sequence: 0 },
     device: DeviceId::CLOUD,
     value: None,
@@ -28,7 +28,7 @@ const LOCAL_DELETE_MARKER: LiveVersion = LiveVersion {
     timestamp_ms: 0,
 };
 
-fn build_live_version(header: &WriteHeader<'_>, value: &[u8], position: Option<Position>) -> LiveVersion {
+pub(super) fn build_live_version(header: &WriteHeader<'_>, value: &[u8], position: Option<Position>) -> LiveVersion {
     LiveVersion {
         version: header.version,
         device: header.device,
@@ -49,6 +49,18 @@ pub(super) fn find_items(
     max_value_bytes: usize,
     filter: RowFilter,
 ) -> Result<(Vec<Item>, bool)> {
+    if transaction.former_items.is_some() {
+        // The row that follows a full page shows that there is another page.
+        let (mut row_count, mut value_bytes, mut is_exhausted) = (0, 0, true);
+        let mut rows = transaction.list_former_rows((prefix, after_key), filter, |row| {
+            is_exhausted = row_count < limit && value_bytes < max_value_bytes;
+            (row_count, value_bytes) =
+                (row_count + 1, value_bytes + row.count_value_bytes(transaction.state.head.position));
+            !is_exhausted
+        })?;
+        rows.pop_if(|_| !is_exhausted);
+        return Ok((transaction.load_former_items(rows)?, is_exhausted));
+    }
     transaction.flush_index()?;
     let (mut rows, mut value_bytes, mut is_exhausted) = (Vec::new(), 0, true);
     index::scan_rows(transaction.connection, &KeyRange::for_prefix(prefix, after_key), filter, |key, row, _| {
@@ -77,6 +89,9 @@ pub(super) fn has_more_keys(transaction: &mut StoreTransaction<'_>, prefix: &str
 
 /// Returns one item for each row.
 pub(super) fn load_items(transaction: &mut StoreTransaction<'_>, rows: Vec<(String, IndexRow)>) -> Result<Vec<Item>> {
+    if transaction.former_items.is_some() {
+        return transaction.load_former_items(rows);
+    }
     let mut items = Vec::with_capacity(rows.len());
     let mut log_reads: Vec<(Position, usize)> = Vec::new();
     for (key, row) in rows {

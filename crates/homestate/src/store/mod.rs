@@ -127,7 +127,10 @@ pub struct Store {
     random: Arc<dyn RandomSource>,
     /// A copy of the state's flag, readable without waiting for a lock.
     is_repairing: AtomicBool,
+    /// [`Options::accept_loss`], which a store in memory needs too before it stops waiting for another store.
+    is_loss_accepted: AtomicBool,
     rebuild_count: AtomicU64,
+    former_index: Mutex<Option<Arc<integrity::former_items::FormerIndex>>>,
     /// See [`Self::is_erased`].
     is_erased: AtomicBool,
     /// The last write of the rollback guard had a debit, and failed.
@@ -231,7 +234,9 @@ impl Store {
             is_erased: AtomicBool::new(documents::read_bytes(&connection, erasure::ERASED_DOCUMENT)?.is_some()),
             has_unguarded_debit: AtomicBool::new(false),
             is_repairing: AtomicBool::new(state.is_repairing),
+            is_loss_accepted: AtomicBool::new(options.accept_loss),
             rebuild_count: AtomicU64::new(0),
+            former_index: Mutex::new(None),
             reader: Mutex::new(None),
             low_priority_lock: Mutex::new(()),
             read_ahead: Mutex::default(),

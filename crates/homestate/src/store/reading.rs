@@ -31,6 +31,8 @@ impl Store {
 
     /// As [`Self::read`], for `read` that lists items under `prefix`. However many they are, it delays no write.
     pub fn read_prefix<T>(&self, prefix: &str, read: impl FnOnce(&mut StoreTransaction<'_>) -> Result<T>) -> Result<T> {
+        let read =
+            |transaction: &mut StoreTransaction<'_>| transaction.begin_item_access().and_then(|()| read(transaction));
         let attempt = self.read_with_priority(Priority::Low, |transaction| {
             let is_long = has_more_keys(transaction, prefix, MAX_SHORT_READ_ITEMS)?;
             Ok(if is_long { Err(read) } else { Ok(read(transaction)?) })

@@ -35,7 +35,8 @@ use crate::{
     action::{contested::acknowledgements::acknowledge_own_commits, own_actors::record_own_actor},
     store::integrity::{
         arrivals::{record_arrival, store_relayed_actors},
-        completion::check_complete,
+        completion::{check_complete, check_readable},
+        former_items::FormerItems,
     },
 };
 
@@ -60,6 +61,8 @@ pub struct StoreTransaction<'a> {
     pub(super) user_write_bytes: usize,
     /// A sync session may read items during a repair.
     pub(super) is_in_session: bool,
+    /// See [`Self::begin_item_access`].
+    pub(super) former_items: Option<Box<FormerItems>>,
     /// `None` for the store's handle.
     pub(super) caller: Option<Arc<Caller>>,
     /// The uncommitted writes of each caller.
@@ -92,6 +95,7 @@ impl<'a> StoreTransaction<'a> {
             unterminated_id: None,
             user_write_bytes: 0,
             is_in_session: false,
+            former_items: None,
             caller: None,
             caller_writes: Vec::new(),
             may_change_revocations: false,
@@ -172,6 +176,7 @@ impl<'a> StoreTransaction<'a> {
     /// Ends the replicated transaction of the local writes so far. Later writes form another.
     pub(crate) fn end_local_transaction(&mut self) -> Result<()> {
         self.user_write_bytes = 0;
+        self.former_items.iter_mut().try_for_each(|former| former.end_transaction(self.connection))?;
         self.unterminated_id.take().map_or(Ok(()), |id| pending::end_transaction(self.connection, id))
     }
 
@@ -232,6 +237,7 @@ impl<'a> StoreTransaction<'a> {
     /// Writes everything that is buffered, before the commit.
     pub(super) fn prepare_commit(&mut self, initial_state: &State, initial_change_count: u64) -> Result<()> {
         self.flush_index()?;
+        self.end_item_access()?;
         self.end_local_transaction()?;
         self.state.out_of_band_ledgers.retain(|ledger| ledger.position > self.state.head.position);
         // A rewind makes writes pending without `add_pending_write`.
@@ -286,8 +292,28 @@ impl<'a> StoreTransaction<'a> {
         self.last_local_version.map(|version| version.actor)
     }
 
+    fn build_local_header<'w>(&self, write: &'w PreparedWrite, version: Version) -> WriteHeader<'w> {
+        WriteHeader {
+            version,
+            device: self.store.get_principal().device,
+            operation: if write.value.is_some() { Operation::Put } else { Operation::Delete },
+            key: &write.key,
+            supersedes: write.basis.supersedes.iter().copied().filter(|version| version.sequence > 0).collect(),
+            read_position: write.basis.read_position,
+            timestamp_ms: self.store.get_clock().get_wall_time_ms(),
+            ends_transaction: false,
+        }
+    }
+
     pub(super) fn add_local_write(&mut self, write: &PreparedWrite) -> Result<Version> {
-        check_complete(self)?;
+        check_readable(self)?;
+        if self.former_items.is_some() {
+            let header = self.build_local_header(write, Version::default());
+            let value = write.value.as_deref().unwrap_or_default();
+            let version = self.run_mutation(|this| this.add_former_write(header, value))?;
+            self.record_local_write(version);
+            return Ok(version);
+        }
         if self.last_local_version.is_none() && !self.state.is_repairing {
             acknowledge_own_commits(self, &write.key)?;
         }
@@ -299,16 +325,7 @@ impl<'a> StoreTransaction<'a> {
             if sequence == 0 {
                 record_own_actor(this, actor)?;
             }
-            let header = WriteHeader {
-                version: Version { actor, sequence: sequence + 1 },
-                device: this.store.get_principal().device,
-                operation: if write.value.is_some() { Operation::Put } else { Operation::Delete },
-                key: &write.key,
-                supersedes: write.basis.supersedes.iter().copied().filter(|version| version.sequence > 0).collect(),
-                read_position: write.basis.read_position,
-                timestamp_ms: this.store.get_clock().get_wall_time_ms(),
-                ends_transaction: false,
-            };
+            let header = this.build_local_header(write, Version { actor, sequence: sequence + 1 });
             this.unterminated_id = Some(this.add_pending_write(&header, write.value.as_deref().unwrap_or_default())?);
             this.last_local_version = Some(header.version);
             this.record_local_write(header.version);
@@ -351,6 +368,9 @@ impl<'a> StoreTransaction<'a> {
 
     pub(super) fn read_index_row(&mut self, key: &str) -> Result<index::IndexRow> {
         self.check_failure()?;
+        if let Some(former) = &self.former_items {
+            return former.read_row(self.connection, key);
+        }
         if self.updates.may_contain(key) {
             self.flush_index()?;
         }
@@ -388,7 +408,9 @@ impl ItemView for StoreTransaction<'_> {
             let cause = "this device was removed and has erased the household's data; only its export works";
             return Err(core::Error::PermissionDenied(cause.to_owned()));
         }
-        LeafState::load(self)?.map_or(Ok(()), |state| state.check_name(self, name))
+        let Some(state) = LeafState::load(self)? else { return Ok(()) };
+        state.check_name(self, name)?;
+        Ok(self.former_items.iter().try_for_each(|_| self.check_former_subscription(name))?)
     }
 
     fn get_member(&self) -> Option<&str> {
@@ -400,7 +422,7 @@ impl ItemView for StoreTransaction<'_> {
     }
 
     fn get_read_point(&mut self) -> core::Result<ReadPoint> {
-        check_complete(self)?;
+        check_readable(self)?;
         let (unpositioned, journal_range) = self.state.journal.summarize_versions(&self.state.unpositioned);
         let knowledge = Knowledge { cursor: self.state.head, unpositioned };
         Ok(ReadPoint { journal_range, ..ReadPoint::new(self.get_household(), knowledge) })
@@ -411,12 +433,18 @@ impl ItemView for StoreTransaction<'_> {
     }
 
     fn contains_cursor(&mut self, cursor: Cursor) -> core::Result<bool> {
+        if let Some(former) = &self.former_items {
+            return Ok(former.contains_cursor(cursor));
+        }
         Ok(cursor == self.state.head
             || (cursor.position < self.state.head.position
                 && history::find_epoch(self.connection, cursor.position)? == cursor.epoch))
     }
 
     fn get_highest_sequence(&mut self, actor: ActorId) -> core::Result<u64> {
+        if let Some(former) = &self.former_items {
+            return Ok(former.get_highest_sequence(actor));
+        }
         match self.state.unpositioned.get_sequence(actor) {
             0 => Ok(self.state.actors.read_sequence(self.connection, actor)?),
             sequence => Ok(sequence),
@@ -424,7 +452,12 @@ impl ItemView for StoreTransaction<'_> {
     }
 
     fn get_item(&mut self, key: &str) -> core::Result<Item> {
-        check_complete(self)?;
+        check_readable(self)?;
+        // The cache has the items of the rebuilt store.
+        if self.former_items.is_some() {
+            let row = self.read_index_row(key)?;
+            return Ok(self.load_former_items(vec![(key.to_owned(), row)])?.swap_remove(0));
+        }
         if let Some(item) = self.item_cache.get_item(key) {
             return Ok(item.clone());
         }
@@ -452,8 +485,8 @@ impl ItemView for StoreTransaction<'_> {
     }
 
     fn list_items(&mut self, prefix: &str, after_key: Option<&str>, limit: usize) -> core::Result<Vec<Item>> {
-        check_complete(self)?;
-        let is_complete = after_key.is_none() && limit == usize::MAX;
+        check_readable(self)?;
+        let is_complete = after_key.is_none() && limit == usize::MAX && self.former_items.is_none();
         if let Some(items) = self.item_cache.get_listing(prefix).filter(|_| is_complete) {
             return Ok(items.to_vec());
         }
@@ -465,12 +498,12 @@ impl ItemView for StoreTransaction<'_> {
     }
 
     fn fetch_items(&mut self, prefix: &str, after_key: Option<&str>, limit: usize) -> core::Result<(Vec<Item>, bool)> {
-        check_complete(self)?;
+        check_readable(self)?;
         Ok(find_items(self, prefix, after_key, limit, MAX_PAGE_VALUE_BYTES, RowFilter::All)?)
     }
 
     fn fetch_keys(&mut self, keys: &[String]) -> core::Result<Vec<Item>> {
-        check_complete(self)?;
+        check_readable(self)?;
         let (mut rows, mut value_bytes) = (Vec::new(), 0);
         while let Some(key) = keys.get(rows.len()).filter(|_| value_bytes < MAX_PAGE_VALUE_BYTES) {
             let row = self.read_index_row(key)?;

@@ -176,6 +176,7 @@ impl ScopedStore<'_> {
                 salvaged.items.drain(..).try_for_each(&mut write_item)?;
                 return Ok((tokens, Some(salvaged)));
             }
+            transaction.begin_item_access()?;
             transaction.read_ahead = Some(Default::default());
             let leaf = super::leaf::LeafState::load(transaction)?;
             let prefixes = leaf.as_ref().map_or_else(|| vec![prefix.clone()], |leaf| leaf.list_held_prefixes(prefix));

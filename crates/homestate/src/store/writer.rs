@@ -109,6 +109,7 @@ impl Writer {
         let (state, initial_change_count) = (self.begin_transaction(store)?, self.connection.total_changes());
         let mut transaction = StoreTransaction::new(store, &self.connection, &mut self.item_cache, state, None);
         let result = read(&mut transaction).inspect_err(|error| store.record_error(&transaction.state, error));
+        transaction.end_item_access()?;
         if self.connection.total_changes() == initial_change_count {
             self.state = Some(transaction.state);
         }

@@ -4,6 +4,7 @@
 //! |---|---|---|
 //! | On a page that cannot be read | A read error that ends later looks like a bad sector | No file is replaced |
 //! | Of a transaction with a gap, in a store of 0.2.0 | That release deleted the rows that got positions | The export has them |
+//! | Sent to a store whose device has answered from another store | That may be a copy | Later writes wait |
 
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -27,6 +28,7 @@ pub enum ConfirmedWrites {
 impl Store {
     /// Changes [`Options::accept_loss`](crate::Options::accept_loss).
     pub fn set_accept_loss(&self, is_accepted: bool) {
+        self.is_loss_accepted.store(is_accepted, SeqCst);
         self.files.iter().for_each(|files| files.monitor.accepts_loss.store(is_accepted, SeqCst));
     }
 

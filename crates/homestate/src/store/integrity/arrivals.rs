@@ -6,6 +6,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::RangeInclusive,
+    sync::atomic::Ordering::SeqCst,
 };
 
 use homestate_core::{
@@ -182,13 +183,16 @@ pub(crate) fn answer_sync_requests(transaction: &mut StoreTransaction<'_>, holde
 
 /// Returns the stores of `device` that may have a write which this store lacks, and have yet to answer the repair's
 /// request. A copy of such a store may lack that write. So no answer counts for a store that named no holder, and only
-/// the original store's if the recipients are unknown.
+/// the original store's if the recipients are unknown. Only the application can tell that another store has replaced it.
 fn list_awaited_stores(
     transaction: &mut StoreTransaction<'_>,
     arrivals: &Arrivals,
     device: DeviceId,
 ) -> Result<Vec<SyncTarget>> {
     let mut stores = Vec::new();
+    if transaction.store.is_loss_accepted.load(SeqCst) && has_followed_request(transaction, arrivals, device)? {
+        return Ok(stores);
+    }
     for (&target, copies) in &arrivals.peer_copies {
         let target @ (peer, holder) = if target.0 == ANY_PEER { (device, Some(ORIGINAL_STORE)) } else { target };
         if peer != device || read_sequences(transaction, copies.iter())?.contains_all(copies) {

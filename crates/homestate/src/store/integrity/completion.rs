@@ -281,10 +281,15 @@ pub(crate) fn check_complete(transaction: &StoreTransaction<'_>) -> Result<()> {
         None => Error::from_corruption("it shows nothing until it has downloaded the household again"),
         Some(devices) => Error::Damaged(format!(
             "its intact writes may depend on damaged ones that other devices have; sync or remove these devices, \
-             and sync this one again: {}",
+             and sync this one again, with `accept_loss` if a backup has replaced their stores: {}",
             Vec::from_iter(devices.iter().map(DeviceId::to_string)).join(", ")
         )),
     })
+}
+
+/// As [`check_complete`], but a transaction that shows the [former items](super::former_items) passes.
+pub(in crate::store) fn check_readable(transaction: &StoreTransaction<'_>) -> Result<()> {
+    if transaction.former_items.is_some() { Ok(()) } else { check_complete(transaction) }
 }
 
 /// Removes the erased keys from [`read_losses`].

@@ -19,7 +19,9 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{
     cells::{self, Row, Tables},
+    former_items::READABLE_DOCUMENT,
     image::PageSource,
+    page::Condition,
     salvage::Salvage,
 };
 use crate::{
@@ -44,6 +46,8 @@ pub(super) const PURGE_HORIZON_DOCUMENT: &str = "repair/log/purge-horizon";
 /// Has the restore for which the repair last started a reupload.
 pub(super) const REUPLOAD_DOCUMENT: &str = "repair/log/reupload";
 const BLOCK_PREFIX: &str = "repair/log/blocks/";
+/// A lookup tries this many records, because outdated ones may overlap the current one.
+const MAX_OVERLAP_COUNT: u32 = 16;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct FormerLog {
@@ -131,6 +135,14 @@ impl FormerLog {
             log.devices.insert(row.version.actor, row.decode_header()?.device);
             Ok(())
         })?;
+        let mut has_damaged_page = false;
+        source.visit_pages(&mut |_, condition| {
+            has_damaged_page |= condition == Condition::Damaged;
+            Ok(())
+        })?;
+        if has_damaged_page && source.is_current() && !log.was_reuploading && tables.is_intact("epochs")? {
+            documents::write_document(target, READABLE_DOCUMENT, &())?;
+        }
         Ok(log)
     }
 
@@ -191,12 +203,41 @@ pub(super) fn visit_puts(
     pending::scan_salvaged(connection, |row| visit_put(Position::MAX, &row.decode_header()?, &row.value))
 }
 
+/// Calls `visit` with each write of `versions` that is intact, with its position.
+pub(super) fn read_writes(
+    connection: &Connection,
+    mut versions: BTreeMap<Position, Version>,
+    mut visit: impl FnMut(Position, &WriteHeader<'_>, &[u8]),
+) -> Result<()> {
+    let sql = "SELECT document FROM documents WHERE name >= ? AND name < ? ORDER BY name LIMIT ?";
+    let (mut statement, end) = (connection.prepare_cached(sql)?, format!("{RECORD_PREFIX}g"));
+    while let Some((&first_position, _)) = versions.first_key_value() {
+        // A record's name has its last position.
+        let mut rows = statement.query((format!("{RECORD_PREFIX}{first_position:016x}"), &end, MAX_OVERLAP_COUNT))?;
+        while versions.contains_key(&first_position)
+            && let Some(row) = rows.next()?
+        {
+            decode_record(postcard::from_bytes(get_blob(row, 0)?)?)?.visit_writes(|position, header, value| {
+                if versions.get(&position) == Some(&header.version) {
+                    versions.remove(&position);
+                    visit(position, header, value);
+                }
+                Ok(())
+            })?;
+        }
+        versions.remove(&first_position);
+    }
+    Ok(())
+}
+
+fn decode_record((ends_transaction, value_bytes, header, values): (bool, u32, Bytes, Bytes)) -> Result<StoredRecord> {
+    let RecordHeader { positions, versions, keys } = postcard::from_bytes(&header)?;
+    let batch = Batch { versions, keys, values: ValueColumn::from_parts(value_bytes, values) };
+    Ok(StoredRecord { record: Record { positions, batch }, ends_transaction })
+}
+
 fn visit_records(connection: &Connection, mut visit: impl FnMut(StoredRecord) -> Result<()>) -> Result<()> {
-    visit_documents(connection, RECORD_PREFIX, |(ends_transaction, value_bytes, header, values): (_, _, Bytes, _)| {
-        let RecordHeader { positions, versions, keys } = postcard::from_bytes(&header)?;
-        let batch = Batch { versions, keys, values: ValueColumn::from_parts(value_bytes, values) };
-        visit(StoredRecord { record: Record { positions, batch }, ends_transaction })
-    })
+    visit_documents(connection, RECORD_PREFIX, |document| visit(decode_record(document)?))
 }
 
 fn visit_documents<T: DeserializeOwned>(

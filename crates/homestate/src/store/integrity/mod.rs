@@ -9,13 +9,14 @@
 //! | A damaged, truncated or missing WAL or database | the [`witness`] and [`recovery`], at open | a rebuild |
 //!
 //! A rebuild [`salvage`]s the documents, the pending writes and the [`former_log`] into a new database
-//! with an empty log. That store shows nothing until a sync has fetched the log again, a restored
-//! cloud has its [`lost_log`] back, and [`replay`] has put the pending writes back.
+//! with an empty log. That store shows at most its [`former_items`] until a sync has fetched the log again,
+//! a restored cloud has its [`lost_log`] back, and [`replay`] has put the pending writes back.
 
 mod accepted_loss;
 pub(crate) mod arrivals;
 mod cells;
 pub(crate) mod completion;
+pub(super) mod former_items;
 mod former_log;
 mod image;
 pub(super) mod index_check;

@@ -150,7 +150,7 @@ impl Store {
         self.read(|transaction| read_losses(transaction)).map(|losses| self.decode_losses(losses))
     }
 
-    /// Reports whether the store was rebuilt, and shows nothing until a sync has fetched its log again.
+    /// Reports whether the store was rebuilt, and shows at most its former items until a sync has fetched its log again.
     pub fn is_repairing(&self) -> bool {
         self.is_repairing.load(SeqCst)
     }
@@ -198,7 +198,7 @@ impl Store {
         correct_pages(files, &writer)
     }
 
-    /// Rebuilds the store, which then shows nothing until a sync has fetched its log. Returns the new number of rebuilds
+    /// Rebuilds the store, which then shows at most its former items until a sync has fetched its log. Returns the new number of rebuilds
     /// since the open. Fails if that is no longer `rebuild_count`, or if the damage has ended.
     pub(crate) fn rebuild_files(&self, rebuild_count: u64, is_cloud_restored: bool) -> Result<u64> {
         let confirmed_writes = if is_cloud_restored { ConfirmedWrites::MayBeLost } else { ConfirmedWrites::Replicated };
@@ -242,7 +242,7 @@ impl Store {
     ) -> Result<bool> {
         let (progress, has_new_writes) = self.write_without_maintenance(|transaction| {
             let knowledge = transaction.state.get_knowledge();
-            if attempted_knowledge.as_ref() == Some(&knowledge) {
+            if attempted_knowledge.as_ref() == Some(&knowledge) && !self.is_loss_accepted.load(SeqCst) {
                 return Ok((RepairProgress::Waiting, false));
             }
             transaction.is_in_session = true;
@@ -261,6 +261,7 @@ impl Store {
             }
             RepairProgress::Finished(losses) => {
                 self.is_repairing.store(false, SeqCst);
+                self.former_index.lock().take();
                 if !losses.is_empty() {
                     tracing::error!("the store was damaged, and its repair lost {losses}");
                 }

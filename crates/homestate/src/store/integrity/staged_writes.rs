@@ -21,7 +21,7 @@ use super::{
 use crate::{Result, StoreTransaction, store::pending};
 
 /// Has the prefixes that the former log was complete for, once a reload has activated others.
-const PREFIXES_DOCUMENT: &str = "repair/log/prefixes";
+pub(super) const PREFIXES_DOCUMENT: &str = "repair/log/prefixes";
 
 /// Call it before a leaf under repair replaces its `active` prefixes.
 pub(in crate::store) fn save_former_prefixes(transaction: &StoreTransaction<'_>, active: &PrefixSet) -> Result<()> {

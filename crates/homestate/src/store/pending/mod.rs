@@ -16,7 +16,7 @@ use smallvec::SmallVec;
 
 pub(super) use self::{
     deletion::Deletion,
-    row::{PendingRow, add_checksums, scan_salvaged},
+    row::{PendingRow, add_checksums, get_last_salvaged_id, read_salvaged, scan_salvaged},
 };
 use super::database::get_blob;
 use crate::Result;

@@ -7,7 +7,7 @@ use std::borrow::Cow;
 
 use homestate_core::{ActorId, Version, batch::WriteHeader};
 use rusqlite::{
-    Connection, Statement,
+    Connection, OptionalExtension, Statement,
     types::ValueRef::{self, Blob, Integer},
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -110,6 +110,25 @@ pub(in crate::store) fn scan_salvaged(
         visit(row.ok_or_else(|| Error::from_corruption("a salvaged write fails its checksum"))?)?;
     }
     Ok(())
+}
+
+/// Returns `None` if the write `version` was not salvaged.
+pub(in crate::store) fn read_salvaged(
+    connection: &Connection,
+    version: Version,
+) -> Result<Option<PendingRow<'static>>> {
+    let mut statement = connection.prepare_cached("SELECT rowid FROM salvaged WHERE actor = ? AND sequence = ?")?;
+    let row_id = statement.query_row((version.actor.0 as i64, version.sequence), |row| row.get(0)).optional()?;
+    let mut statement = connection.prepare_cached("SELECT * FROM salvaged WHERE rowid = ?")?;
+    row_id.map_or(Ok(None), |row_id| read_intact_row(&mut statement, row_id))
+}
+
+/// `last_version` is that of the last salvaged write, if the caller knows it. That spares a scan.
+pub(in crate::store) fn get_last_salvaged_id(connection: &Connection, last_version: Option<Version>) -> Result<i64> {
+    match last_version.map(|version| read_salvaged(connection, version)).transpose()?.flatten() {
+        Some(row) => Ok(row.id),
+        None => Ok(connection.query_row("SELECT coalesce(max(id), 0) FROM salvaged", [], |row| row.get(0))?),
+    }
 }
 
 /// Returns `None` if the row that `statement` selects fails its checksum.

@@ -68,6 +68,7 @@ impl ScopedStore<'_> {
     pub fn import_as(&self, caller: Option<Arc<Caller>>, input: impl BufRead) -> Result<ImportSummary> {
         let target_name = self.scope.get_id().map(|id| self.find_scope_name(id)).transpose()?;
         self.store.write(|transaction| {
+            transaction.begin_item_access()?;
             transaction.caller = caller;
             let mut source_name = None;
             let (mut records, mut summary) = (RecordReader::new(input, MAX_LINE_BYTES), ImportSummary::default());

@@ -7,6 +7,7 @@ mod lost_decisions;
 mod lost_enrollments;
 mod lost_markers;
 mod lost_watches;
+mod offline_use;
 mod partial_groups;
 mod repeated_restores;
 mod rewound_stores;

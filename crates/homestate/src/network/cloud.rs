@@ -1,5 +1,7 @@
 //! The connection to the cloud: connecting, running the session, and retrying.
 
+mod full_disk;
+
 use std::{convert::Infallible, sync::Arc};
 
 use futures::StreamExt;
@@ -10,6 +12,7 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
+use self::full_disk::DiskState;
 use super::{
     ApplicationState, ConnectionPhase, Context,
     application_state::draw_background_interval,
@@ -314,7 +317,17 @@ impl Driver<'_> {
             self.calls.drain(..).for_each(|call| call.finish(Err(error.duplicate())));
         }
         let random = &*self.context.options.random;
-        let retry_time = Instant::now() + self.backoff.take_delay(&error, random).min(max_backoff);
+        let delay = self.backoff.take_delay(&error, random).min(max_backoff);
+        let (mut retry_time, disk_deadline) = (Instant::now() + delay, Instant::now() + full_disk::MAX_WAIT);
+        let context = self.context;
+        let store = &context.store;
+        let full_state = matches!(error, Error::DiskFull).then(|| DiskState::read(store)).flatten();
+        let is_disk_still_full = || {
+            Instant::now() < disk_deadline
+                && full_state
+                    .as_ref()
+                    .is_some_and(|full| DiskState::read(store).is_some_and(|current| !full.allows_retry(&current)))
+        };
         let mut action_changes = self.context.store.watch_actions();
         let mut address_lists = self.context.routing.lock().shared_list.subscribe();
         let retry_after = get_retry_after(&error);
@@ -324,7 +337,12 @@ impl Driver<'_> {
         loop {
             let is_background = self.priority.get_priority() == Priority::Background;
             tokio::select! {
-                () = sleep_until(if is_background { retry_time + idle_delay } else { retry_time }) => return,
+                () = sleep_until(if is_background { retry_time + idle_delay } else { retry_time }) => {
+                    if !is_disk_still_full() {
+                        return;
+                    }
+                    retry_time = Instant::now() + self.context.options.max_backoff;
+                }
                 () = self.priority.wait_for_promotion() => {}
                 // A new action gets one attempt at once, and the backoff then continues.
                 _ = action_changes.changed(), if !is_background => return,

@@ -1,4 +1,3 @@
-# Known issue, rank 3: A daemon with a full disk downloads the same data forever, 4.5 times as much as in 0.3.0.
 # Needs 2 cores for 90 s.
 """A daemon whose disk has filled during a catch-up must not keep downloading data that it cannot store.
 

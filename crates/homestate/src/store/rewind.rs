@@ -141,7 +141,7 @@ pub(crate) fn take_rewind(transaction: &StoreTransaction<'_>) -> Result<Option<R
 }
 
 /// Sets what [`take_rewind`] returns next.
-pub(super) fn save_rewind(transaction: &StoreTransaction<'_>, rewind: &Rewind) -> Result<()> {
+pub(crate) fn save_rewind(transaction: &StoreTransaction<'_>, rewind: &Rewind) -> Result<()> {
     transaction.write_document(REWIND_DOCUMENT, rewind)
 }
 

@@ -13,7 +13,10 @@ use super::{Watches, lost_reads::rewind_unwatched_position};
 use crate::{
     Result, StoreTransaction,
     action::watch_index::{Watch, WatchKind, find_commit_position, list_watches, move_watch, read_watch},
-    store::{Rewind, rewind::take_rewind},
+    store::{
+        Rewind,
+        rewind::{save_rewind, take_rewind},
+    },
 };
 
 const CHECKED_VERSIONS_DOCUMENT: &str = "action/checked-versions";
@@ -24,6 +27,14 @@ const RECORD_POSITIONS_DOCUMENT: &str = "action/lost-record-positions";
 /// Returns the writes that this store has received in lost logs. It has compared them with its commits there.
 pub(super) fn read_checked_versions(transaction: &StoreTransaction<'_>) -> Result<VersionVector> {
     Ok(transaction.read_document(CHECKED_VERSIONS_DOCUMENT)?.unwrap_or_default())
+}
+
+/// Call it when a lost watch is resumed. A write of a lost log may have contested its commit, and that result may be lost too.
+pub(super) fn clear_checked_versions(transaction: &StoreTransaction<'_>) -> Result<()> {
+    if let Some(rewind) = take_rewind(transaction)? {
+        save_rewind(transaction, &Rewind { versions: VersionVector::default(), ..rewind })?;
+    }
+    transaction.delete_document(CHECKED_VERSIONS_DOCUMENT)
 }
 
 /// Moves the watches whose commits release 0.3.0 had yet to find in a restored log.

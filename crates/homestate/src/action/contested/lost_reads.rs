@@ -20,7 +20,7 @@ use homestate_core::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::Watches;
+use super::{Watches, lost_logs::clear_checked_versions};
 use crate::{
     Result, StoreTransaction,
     action::{
@@ -137,6 +137,7 @@ impl Watches {
             super::record_unsubscription(transaction)?;
         }
         recover_own_actors(transaction, oldest.position)?;
+        clear_checked_versions(transaction)?;
         self.checked_unpositioned = VersionVector::default();
         self.save_position(transaction, true)
     }
@@ -224,6 +225,7 @@ impl Watches {
             self.add_action(transaction, submission, record, now)?;
             self.new_gated_watches.truncate(new_watch_count);
             recover_own_actors(transaction, record.position)?;
+            clear_checked_versions(transaction)?;
             self.checked_unpositioned = VersionVector::default();
             self.save_position(transaction, true)?;
         }

@@ -186,3 +186,26 @@ fn store_without_a_guard_watches_a_local_commit_that_a_peer_uploads_after_its_fi
     [copy, copy, LAPTOP, WATCH, copy, copy].into_iter().for_each(|index| world.sync(index));
     assert_eq!(world.get_status(copy, "trip").contested_cause, Some(ContestedCause::Unverifiable));
 }
+
+#[test]
+fn write_of_a_lost_log_contests_a_commit_again_whose_mark_is_damaged() {
+    let mut world = ArchivedWorld::new(World::create());
+    world.authority.set_archive_progress(ArchiveProgress::Through(u64::MAX));
+    world.get_store(LAPTOP).put("rule/red-eye", "no").unwrap();
+    let action = build_reading_action(&world, "book");
+    assert_committed(&world.submit_and_sync(PHONE, action));
+    let backup = world.log.clone();
+    world.sync(LAPTOP);
+    // The phone gets the write with its position, and does not upload its mark.
+    world.sync_peers(PHONE, LAPTOP);
+    assert!(world.get_status(PHONE, "trip").contested);
+    damage_text(&mut world, PHONE, "action/trip");
+    world.restore_snapshot(backup);
+    world.authority.set_archive_progress(ArchiveProgress::Through(u64::MAX));
+    world.damage_device(LAPTOP, |_| {});
+    damage_text(&mut world, LAPTOP, "action/trip");
+    for index in [WATCH, LAPTOP, PHONE].repeat(4) {
+        try_sync(&mut world, index).ok();
+    }
+    assert!(world.get_status(PHONE, "trip").contested);
+}

@@ -215,7 +215,12 @@ pub(super) fn resume_outcome(
     if relations.is_empty() && !has_success_writes(context.transaction, id)? {
         return Ok(());
     }
-    let condition = match find_suspension(context, id.device)? {
+    // A device's backlog has thousands of these. They write no item, so no report can change what remains to be done.
+    let is_settled_by_device = relations.is_empty()
+        && record.decided_at_ms.is_none()
+        && (record.get_commit().is_some_and(Commit::is_void)
+            || !has_unapplied_success_writes(context.transaction, id)?);
+    let condition = match find_suspension(context, id.device)?.filter(|_| !is_settled_by_device) {
         Some(cause) => Some(Condition::for_suspension(&cause)?),
         None => (!has_capacity).then_some(Condition::Submitter),
     };

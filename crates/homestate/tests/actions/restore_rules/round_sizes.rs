@@ -170,3 +170,25 @@ fn deletion_of_the_batches_that_a_hold_has_kept_may_exceed_a_round() {
     assert!(deletion_counts.len() > 1 && deletion_counts.iter().all(|count| *count == 1), "{deletion_counts:?}");
     assert_eq!(world.log.list_items("note/", None, usize::MAX).unwrap().len(), 24);
 }
+
+#[test]
+fn offline_commits_with_success_writes_take_no_entry_of_the_hold_index() {
+    for outcome in [Outcome::Succeeded, Outcome::Failed] {
+        let mut world = ArchivedWorld::create();
+        world.effect_outcome = Some(outcome);
+        for index in 0..300 {
+            let writes_on_success = crate::sequences::build_writes(&format!("log/{index}"), "on");
+            let action =
+                Action { executor: Executor::Device, writes_on_success, ..Action::new(index.to_string(), "timer") };
+            assert_eq!(world.submit(WATCH, action).outcome, Some(outcome));
+        }
+        world.restore();
+        world.sync(WATCH);
+        assert!(restore::get_awaited_devices(&mut world.log).unwrap().is_some());
+        let index = world.log.get_item(homestate_core::system::SystemKey::Holds.get_key()).unwrap();
+        assert!(index.iter_values().all(|value| value.len() < 100), "{outcome:?}");
+        world.sync_all();
+        let expected_count = if outcome == Outcome::Succeeded { 300 } else { 0 };
+        assert_eq!(world.get_store(PHONE).list("log/").unwrap().items.len(), expected_count);
+    }
+}

@@ -371,7 +371,7 @@ fn a_damaged_write_comes_back_from_a_peer_and_a_relayed_one_from_its_author() {
     }
     for index in [LAPTOP, HUB] {
         damage_text(&mut network, index, "max=1000");
-        assert!(matches!(network.stores[index].get("first"), Err(Error::Damaged(_))));
+        assert!(matches!(network.stores[index].get("limit"), Err(Error::Damaged(_))));
     }
     network.sync_cloud(HUB);
     network.try_sync(LAPTOP, Some(PHONE)).unwrap();

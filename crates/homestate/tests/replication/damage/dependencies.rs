@@ -49,7 +49,7 @@ fn a_relayed_write_waits_for_its_damaged_dependency_and_is_not_dropped() {
 fn an_own_write_waits_for_its_damaged_dependency_and_the_error_names_the_device() {
     for erases_page in [false, true] {
         let mut network = lose_relayed_document(HUB, erases_page);
-        let error = network.stores[HUB].get("reference").unwrap_err().to_string();
+        let error = network.stores[HUB].get_status().unwrap_err().to_string();
         assert!(error.ends_with(&build_principal(PHONE).device.to_string()), "{error}");
         assert_eq!(sync_and_list_keys(&mut network, [PHONE, HUB]), ["document", "earlier", "reference"]);
         assert_eq!(network.stores[HUB].verify().unwrap(), Default::default());
@@ -250,7 +250,7 @@ fn without_a_record_of_the_recipients_only_an_original_store_or_a_removal_ends_t
         for index in [PHONE, LAPTOP, HUB, HUB] {
             assert!(sync_and_list_keys(&mut network, [index, PHONE]).is_empty());
         }
-        let error = network.stores[PHONE].get("reference").unwrap_err().to_string();
+        let error = network.stores[PHONE].get_status().unwrap_err().to_string();
         assert!(error.ends_with(&format!(": {}", build_principal(HUB).device)), "{error}");
         if is_removed {
             network.remove_device(HUB);
@@ -345,15 +345,13 @@ fn a_second_rebuild_that_loses_the_record_of_the_first_is_incomplete() {
 }
 
 #[test]
-#[should_panic(expected = "Damaged")]
-fn known_issue_store_whose_write_waits_fails_an_unrelated_read() {
+fn store_whose_write_waits_answers_an_unrelated_read() {
     let network = lose_relayed_document(HUB, false);
     network.stores[HUB].get("earlier").unwrap();
 }
 
 #[test]
-#[should_panic(expected = "Damaged")]
-fn known_issue_rebuilt_store_fails_an_intact_read_until_its_download_has_ended() {
+fn rebuilt_store_answers_an_intact_read_before_its_download() {
     let mut network = Network::new(2);
     network.stores[LAPTOP].put("rule", "intact").unwrap();
     network.stores[LAPTOP].put("document", "max=1000").unwrap();

@@ -31,7 +31,6 @@ replaces. `leaf-overwrite-conflicts-after-override` had the same cause.
 
 - [An enrollment that no store knows of](../limits/unknown-enrollment.md).
 - A damaged leaf returns only its own writes.
-- Leaf A has unsubscribed from its write, which only leaf B has, and reports a later write of the same process. The first write is then lost.
 - A put that reached the restored log before a leaf reported an erasure of its key is not flagged.
 - A removal that a leaf reports does not flag the writes that the hold has already accepted.
 

@@ -1,36 +1,22 @@
 # Gaps of the archive with overrides
 
-`--all-features` never draws both. With `--add-kinds leaves,erasure,archive-gap,restore-cycle,device-damage` added, 8 of 720 seeds
-from 2700002000 failed, on the sources of 5310c74e before their last rebase. Later commits change these histories.
+`--all-features` never draws both. With `--kinds restore-cycle,archive-gap,service,leaves,device-restore,combined-loss,override`, 22 of 600 seeds
+from 4500000000 failed on b45489b7. Six of those were traced. The fixes changed the histories, and each seed that failed afterwards was traced too.
 
-| Seeds | Finding |
-|---|---|
-| 2700002310, 2700002621, 2700002693 | Not traced. Their messages are those of a confirmed removal that the gap has lost, which a history cannot express |
-| 2700002316 | The gap lost an erasure's record. The check now omits such an erasure |
-| 2700002568 | Two replicas differ only in a write's `read_position` |
-| 2700002641 | A reloaded leaf lacks a delete that had no position. It probably relayed that, and has left it to its author |
-| 2700002097, 2700002453 | Not traced. In the first, a commit ends without an outcome |
+| Message | At fault | Cause |
+|---|---|---|
+| A read or a final state lacks a write, or shows a superseded one | A limit | [Only a store that has not reported has it](../limits/dependency-after-override.md) |
+| The same | Product, fixed | [A leaf dropped what only it had](../bugs/leaf-drops-received-writes.md), and [hid what it had unsubscribed from](../bugs/leaf-report-hides-unsubscribed-write.md) |
+| A sync never ends | Simulator | The gap lost a confirmed removal. The hold awaited that device, which the simulator had discarded |
+| A removed device synchronized | A limit | The gap destroyed the only log with the removal. This one is inferred from its message |
 
-With `--kinds restore-cycle,archive-gap,service,enrollment,leaves`, 3 of 2,100 seeds failed (600 from 7310000 and 1,500 from 7320000), on the sources of 54bd7968
-before their last rebase. None repeats a webhook. Each has at least two gaps, and only its history was read.
+## Open
+
+With `--all-features --add-kinds leaves,erasure,archive-gap,restore-cycle,device-damage`, 6 of 400 seeds from 2700002000 failed on b45489b7, and 3
+on af2300c3.
 
 | Seed | Finding |
 |---|---|
-| 7320354 | A commit of the cloud service is not contested by a concurrent put. The second gap also hid two devices |
-| 7321017 | A leaf lacks a put of a device that a gap had hidden |
-| 7321313 | A leaf's delete was purged, and then lost in a gap. The deleted value returns, so the checker may lack a limit |
-
-## Traces
-
-These were made on 06cc3c67, and repeated with the fixes that they name and no other change.
-
-| Seeds | At fault | Cause |
-|---|---|---|
-| 7321017, 2700001185 | Product, **open** in part | [A leaf dropped what only it had](../bugs/leaf-drops-received-writes.md). Both passed with the fix, which changed their histories. Its part for the cloud service's values was undone |
-| 2700002641, 7321313 | Product, **open** | That page has their causes |
-| 2700002310 | Simulator | It looked for an answered removal in the archive after the gap |
-| 2700002621, 2700002693 | A limit | The gap destroyed the only log with a confirmed removal, and no later log has it, so no store reported it. The checker cannot express that |
-| 2700002568, 2700002453, 7320354 | Not traced further | |
-
-With `service` added, 3 of 250 seeds from 2700002000 fail, before and after those fixes. 2700002223 has lost a removal. 2700002000 and
-2700002182 are not traced. With the kinds of 7321017, 1 of 700 seeds from 7320000 fails, which is 7320354.
+| 2700002065 | Two full replicas list different items of a private scope. A gap lost its key, and after an override the repeated request created it under the same id with another key. Each replica probably keeps the key that it got first |
+| 2700002399 | The checker's, probably: a read of a lost log is stale, and the history omits the reads of a family action |
+| 2700002033 | In the scenario of `--contracts`, an action is refused for a current read. It has no restore, and is not traced |

@@ -15,3 +15,6 @@
 | The simulator's operator | It repeats a removal that a gap has lost, once the hold awaits that device | The simulator had discarded the device, so the hold never ended |
 | The simulator's `remove_awaited_device` | If the awaited device is the last full replica, the waiting store accepts the loss. It did nothing, and the seed failed | [A limit](../limits/replaced-or-copied-store.md) |
 | The checker's `add_repair` | A write that the store saved during its repair may take a new version, as an earlier unsent one may | No history had such a write |
+| `a_damaged_write_comes_back_from_a_peer_and_a_relayed_one_from_its_author` | It expects `Damaged` for the damaged key, where it read an intact one | [Intact reads work](../bugs/interrupted-repair-ends-offline-use.md) |
+| `an_own_write_waits_for_its_damaged_dependency_and_the_error_names_the_device`, `without_a_record_of_the_recipients_only_an_original_store_or_a_removal_ends_the_wait`, the simulator's `find_awaited_lost_guard` | They take the error from `get_status`, where they took it from a read | The same |
+| The simulator's `needs_resubmission` | An action whose content the gate has may show the cause of missing content if damage has destroyed a document of another action of its group | Seed 2800023396 on 0.4.0 (K86): the log had the content of action 31, and the repair had reported the loss of action 30 of its group. No content was lost without a report |

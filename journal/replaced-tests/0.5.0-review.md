@@ -24,7 +24,7 @@ The last column is the smallest change that restores strictness. None of those h
 | The audit's recorder and the testers' second checker: `approval-token` | Yes | Yes | No check changed. The named test asserts the 403 of `budget/set` and `action/refund`, but not of `budget/split` or `budget/revoke` | Add those two to its loop |
 | `upgrade.py` | Yes | Yes | As strict for 0.1.0 to 0.3.0. With an equal store version, as for 0.4.0, it checks nothing of the earlier program on the upgraded store, although its entry says "a successful sync" | Add an `else`: with the earlier program, `get offline` returns the value |
 | `docs/guarantees.md`: a restored guard | **No** | Yes | A narrower limit, so a stronger promise. But it has lost "of both", and can be read as any restore on a file system without birth times | "as can restoring both from before 0.4.0, if that is in place before the upgrade or on a file system without birth times" |
-| `was_accepted_by_old_cluster` | Yes | Yes | Stricter than before. It still excuses [an open bug](../open-bugs/unknown-author-escapes-writers.md) by name, which has no expected failure and no entry in the README | Add both, or remove `is_author_unknown` with a fix |
+| `was_accepted_by_old_cluster` | Yes | Yes | Stricter than before. It still excuses [an open bug](../bugs/unknown-author-escapes-writers.md) by name, which has no expected failure and no entry in the README | Add both, or remove `is_author_unknown` with a fix |
 | The known issues, now in the README | **No** | Yes | The ten entries remain. The note that one simulated history in 4,000 fails is gone, and the open seeds 2800023396 and 2630004895 have no test | Add those seeds to a script of `scripts/simulator` |
 
 ## Within a limit, as strict or stricter

@@ -110,9 +110,32 @@ fn all_features_together_violate_no_promise() {
 }
 
 #[test]
-#[ignore = "open: with rounds of one step and batches of one transaction, two repairs outlast the drain's timeout"]
 fn two_repairs_during_a_restore_hold_end_in_time() {
     assert_eq!(run_seeds(2630004895, 1, 1, &Options { all_features: true, ..Options::default() }).failures, [].into());
+}
+
+#[test]
+fn restore_hold_ends_in_time_with_the_smallest_reads_and_batches() {
+    assert_eq!(run_seeds(3100014740, 1, 1, &Options { all_features: true, ..Options::default() }).failures, [].into());
+}
+
+#[test]
+fn write_of_an_author_that_a_replaced_cluster_does_not_know_is_flagged() {
+    let kinds = Some(vec![Kind::Policy, Kind::OldCluster, Kind::RestoreCycle, Kind::Enrollment]);
+    for seed in [4100000073, 4100000190, 4100000248] {
+        assert_eq!(run_seeds(seed, 1, 1, &Options { kinds: kinds.clone(), ..Options::default() }).failures, [].into());
+    }
+}
+
+#[test]
+fn stores_under_repair_read_and_write_without_a_violation() {
+    let summary = run_seeds(
+        100,
+        20,
+        2,
+        &Options { kinds: Some(vec![Kind::DeviceDamage, Kind::RepairUse]), ..Options::default() },
+    );
+    assert_eq!((summary.seed_count, summary.violation_count), (20, 0), "{:#?}", summary.failures);
 }
 
 #[test]

@@ -8,7 +8,7 @@ use homestate_core::{
     enrollment,
     knowledge::VersionVector,
     membership::DeviceRecord,
-    restore::{LeafReportPart, SkippedWrites, StagedLeaves, SupersededWrites},
+    restore::{LeafReportPart, ReportExtent, SkippedWrites, StagedLeaves, SupersededWrites},
     sync::get_seen,
     system::{self, SystemKey, SystemValue},
     view::ItemView,
@@ -33,18 +33,18 @@ pub(super) struct StagedReport {
     pub superseded: SupersededWrites,
     /// See [`LeafReportPart::End`]. It is a trailer, which the reports of release 0.4.0 lack.
     #[serde(skip)]
-    pub positioned: Option<VersionVector>,
+    pub extent: Option<ReportExtent>,
 }
 
 impl SystemValue for StagedReport {
     fn append_trailer(&self, bytes: &mut Vec<u8>) -> Result<()> {
-        bytes.extend(self.positioned.as_ref().map(postcard::to_stdvec).transpose()?.unwrap_or_default());
+        bytes.extend(self.extent.as_ref().map(postcard::to_stdvec).transpose()?.unwrap_or_default());
         Ok(())
     }
 
     fn decode_current(document: &[u8]) -> Result<Self> {
         let (report, trailer): (Self, _) = postcard::take_from_bytes(document)?;
-        Ok(Self { positioned: (!trailer.is_empty()).then(|| postcard::from_bytes(trailer)).transpose()?, ..report })
+        Ok(Self { extent: (!trailer.is_empty()).then(|| postcard::from_bytes(trailer)).transpose()?, ..report })
     }
 }
 
@@ -120,8 +120,8 @@ impl Evaluator<'_> {
         let principal = session.principal.clone();
         let stored = StagedReport::load(&mut self.overlay, principal.device)?;
         let mut report = stored.clone().unwrap_or_else(|| {
-            let (batch_count, last_versions, is_complete, superseded, positioned) = Default::default();
-            StagedReport { principal, batch_count, last_versions, is_complete, superseded, positioned }
+            let (batch_count, last_versions, is_complete, superseded, extent) = Default::default();
+            StagedReport { principal, batch_count, last_versions, is_complete, superseded, extent }
         });
         match part {
             LeafReportPart::Writes(batch) => {
@@ -129,11 +129,10 @@ impl Evaluator<'_> {
                 self.stage_batch(&mut report, batch)?;
                 session.queue_keepalive();
             }
-            LeafReportPart::End { superseded, positioned } => {
+            LeafReportPart::End { superseded, extent } => {
                 superseded.decode_sequences()?;
-                report.is_complete |=
-                    report.batch_count > 0 || (positioned.is_some() && report.superseded != superseded);
-                (report.superseded, report.positioned) = (superseded, positioned);
+                report.is_complete |= report.batch_count > 0 || (extent.is_some() && report.superseded != superseded);
+                (report.superseded, report.extent) = (superseded, extent);
                 let device = report.principal.device;
                 self.overlay.run_transaction(DeviceId::CLOUD, |overlay| StagedLeaves::add_device(overlay, device))?;
                 session.has_leaf_report = true;

@@ -35,9 +35,18 @@ pub enum LeafReportPart {
     Writes(Batch),
     End {
         superseded: SupersededWrites,
-        /// The writes that had positions. A damaged leaf has `None`, and its report may lack live writes.
-        positioned: Option<VersionVector>,
+        /// A damaged leaf has `None`, and its report may lack live writes.
+        extent: Option<ReportExtent>,
     },
+}
+
+/// What an intact leaf knows about the writes in and beside its report.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ReportExtent {
+    /// The writes that had positions.
+    pub positioned: VersionVector,
+    /// The leaf's own writes that it has dropped with a part of its subscription, and that a reported one follows.
+    pub dropped_versions: Vec<Version>,
 }
 
 /// Reports whether `key` is that of an erasure's or a copy's record. Without those the reported values could return wrongly.
@@ -117,9 +126,9 @@ impl LeafReportBuilder {
         self.parts.extend((!builder.is_empty()).then(|| LeafReportPart::Writes(builder.finish_for_transfer())));
     }
 
-    pub fn finish(mut self, superseded: SupersededWrites, positioned: Option<VersionVector>) -> Vec<LeafReportPart> {
+    pub fn finish(mut self, superseded: SupersededWrites, extent: Option<ReportExtent>) -> Vec<LeafReportPart> {
         self.finish_batch();
-        self.parts.push(LeafReportPart::End { superseded, positioned });
+        self.parts.push(LeafReportPart::End { superseded, extent });
         self.parts
     }
 }

@@ -122,6 +122,7 @@ impl Client<'_> {
         let is_group = self.random.random();
         if is_group {
             self.history.record(Operation::Group { actions: ids.clone() });
+            self.history.outcomes.groups.push(ids.clone());
             let group = ActionGroup { group_id, actions };
             self.device.store.submit_group(group.clone())?;
             actions = group.into_actions()?;

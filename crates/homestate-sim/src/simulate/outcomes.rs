@@ -79,6 +79,8 @@ pub struct OutcomeChecker {
     pub now_ms: i64,
     /// The devices whose removal was requested.
     pub removed_devices: BTreeSet<DeviceId>,
+    /// The actions of each group.
+    pub groups: Vec<Vec<ActionId>>,
     actions: BTreeMap<ActionId, TrackedAction>,
     /// By request id: whether each submission so far has overtaken writes of its device.
     has_only_overtaken: BTreeMap<String, bool>,
@@ -196,7 +198,11 @@ impl OutcomeChecker {
         if status.detail.as_deref() != Some(&*contract::build_missing_content_cause().detail) {
             return Ok(false);
         }
-        let has_destroyed_document = self.actions[&parse_action_id(&status.request_id)].has_destroyed_document;
+        // Every action of a group has this cause if the gate lacks the content of one.
+        let id = parse_action_id(&status.request_id);
+        let group = self.groups.iter().filter(|group| has_gate_content && group.contains(&id)).flatten();
+        let has_destroyed_document =
+            group.chain([&id]).any(|id| self.actions.get(id).is_some_and(|action| action.has_destroyed_document));
         ensure!(
             was_restored && has_destroyed_document,
             "an action lost its content with was_restored {was_restored} and has_destroyed_document \

@@ -7,9 +7,8 @@ use std::collections::BTreeSet;
 use anyhow::{Result, ensure};
 use homestate::{Role, Store};
 use homestate_core::{
-    DeviceId, Position,
+    Position,
     contract::{self, Policy, Writers},
-    membership,
     request::{ChangeId, Request, Response},
     view::ItemView,
 };
@@ -43,7 +42,7 @@ struct SavedWrite {
 
 impl SavedWrite {
     /// Returns the name of an event if a replaced cluster has stored the write unflagged in `replaced` while its own policy allowed it,
-    /// or while it lacked the author's enrollment, and a store has downloaded it from there. Only then may it stay unflagged.
+    /// and a store has downloaded it from there. Only then may it stay unflagged.
     fn find_acceptance(&self, replaced: &ReferenceLog) -> Result<Option<&'static str>> {
         let item = replaced.log.iter_items().find(|item| item.key == self.key && !item.is_conflict());
         let Some(live) = item.as_ref().and_then(|item| item.versions.first()) else { return Ok(None) };
@@ -51,12 +50,8 @@ impl SavedWrite {
             return Ok(None);
         };
         let log = &mut replaced.replay_before(position)?;
-        if contract::get_policy(log)?.writers.len() <= self.prefix_index {
-            return Ok(Some("policy.accepted_under_old_policy"));
-        }
-        // See journal/open-bugs/unknown-author-escapes-writers.md.
-        let is_author_unknown = live.device != DeviceId::CLOUD && membership::get_device(log, live.device)?.is_none();
-        Ok(is_author_unknown.then_some("policy.accepted_from_unknown_author"))
+        Ok((contract::get_policy(log)?.writers.len() <= self.prefix_index)
+            .then_some("policy.accepted_under_old_policy"))
     }
 }
 

@@ -73,12 +73,12 @@ impl DecodedReport {
     }
 
     fn was_positioned(&self, version: Version) -> bool {
-        self.staged.positioned.as_ref().is_some_and(|positioned| positioned.contains(version))
+        self.staged.extent.as_ref().is_some_and(|extent| extent.positioned.contains(version))
     }
 
     /// Reports whether the leaf has seen `version` of the user key `key` superseded, and has reported whatever replaced it.
     pub fn has_replaced(&self, key: &str, version: Version) -> bool {
-        self.staged.positioned.is_some() && self.lists_version(version) && self.staged.superseded.prefixes.covers(key)
+        self.staged.extent.is_some() && self.lists_version(version) && self.staged.superseded.prefixes.covers(key)
     }
 
     /// Reports whether the leaf had the write `version` of the user key `key` by `author`.
@@ -114,6 +114,7 @@ pub(in crate::recovery) struct LeafMerge {
     predecessors: FxHashSet<Version>,
     /// It follows the last of `steps`.
     scan: Option<LeafScan>,
+    has_listed_dropped_writes: bool,
 }
 
 impl LeafMerge {
@@ -135,7 +136,29 @@ impl LeafMerge {
             Ok(DecodedReport { superseded_sequences: staged.superseded.decode_sequences()?, staged })
         };
         let reports = reports.into_iter().map(decode).collect::<Result<_>>()?;
-        Ok(Some(Self { reports, requests, limit, steps, predecessors: FxHashSet::default(), scan: None }))
+        Ok(Some(Self {
+            reports,
+            requests,
+            limit,
+            steps,
+            predecessors: FxHashSet::default(),
+            scan: None,
+            has_listed_dropped_writes: false,
+        }))
+    }
+
+    /// Lists the writes that a leaf has dropped as skipped, because its later ones pass them. Another store may have them.
+    fn list_dropped_writes(&self, overlay: &mut Overlay<'_>) -> Result<()> {
+        let extents =
+            self.reports.iter().filter_map(|report| report.staged.extent.as_ref().filter(|_| report.staged.is_ready()));
+        let mut skipped = SkippedWrites::default();
+        for &version in extents.flat_map(|extent| &extent.dropped_versions) {
+            let is_passed = self.limit.as_ref().is_none_or(|limit| limit.contains(version));
+            if is_passed && overlay.get_highest_sequence(version.actor)? < version.sequence {
+                skipped.insert(version);
+            }
+        }
+        overlay.run_transaction(DeviceId::CLOUD, |overlay| skipped.save(overlay))
     }
 
     /// Reports whether the log must not get the write of `header` and `value`, which `report` has from the lost log.
@@ -217,7 +240,7 @@ impl LeafMerge {
                 seen.insert(*version);
                 selected.push(header, value);
             } else if self.limit.is_some()
-                || report.staged.positioned.is_none()
+                || report.staged.extent.is_none()
                 || header.operation == Operation::Retire
                 || (is_system_key(key) && pass != Pass::Records)
             {
@@ -269,7 +292,7 @@ impl LeafMerge {
 
     fn finish(self, overlay: &mut Overlay<'_>) -> Result<()> {
         for mut report in self.reports.into_iter().filter(|report| report.staged.is_ready() && self.limit.is_none()) {
-            if report.staged.positioned.is_some() {
+            if report.staged.extent.is_some() {
                 record_overwritten_writes(overlay, &report)?;
             }
             report.staged.delete_batches(overlay)?;
@@ -285,6 +308,9 @@ impl LeafMerge {
 impl Evaluator<'_> {
     /// Fills an empty round with the next steps of `merge`, and returns it unless it has ended.
     pub(super) fn continue_leaf_merge(&mut self, mut merge: Box<LeafMerge>) -> Result<Option<Box<LeafMerge>>> {
+        if !std::mem::replace(&mut merge.has_listed_dropped_writes, true) {
+            merge.list_dropped_writes(&mut self.overlay)?;
+        }
         // A read costs more with each write of the round, so a step that has written ends it.
         while self.overlay.get_write_count() == 0 {
             let Some(&(pass, index, batch_index)) = merge.steps.front() else {

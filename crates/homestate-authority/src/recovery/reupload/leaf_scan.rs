@@ -13,7 +13,7 @@ use homestate_core::{
 };
 use roaring::RoaringTreemap;
 
-use super::{leaf_merge::DecodedReport, report_merge::STEP_BYTES};
+use super::{leaf_merge::DecodedReport, report_merge::read_step_records};
 use crate::overlay::Overlay;
 
 #[derive(Debug)]
@@ -53,7 +53,7 @@ impl LeafScan {
 
     /// Fills an empty round with the retirements for the next part of the log.
     pub fn run_step(&mut self, overlay: &mut Overlay<'_>, reports: &[DecodedReport]) -> Result<()> {
-        let (records, mut keys) = (overlay.log.read_records(self.scanned_position, STEP_BYTES)?, BTreeSet::new());
+        let (records, mut keys) = (read_step_records(overlay, self.scanned_position)?, BTreeSet::new());
         for (position, entry) in records.iter().flat_map(|record| record.iter_entries()) {
             let (key, version) = (entry.header.key, entry.header.version);
             if self.live_positions.contains(position)

@@ -21,7 +21,7 @@ use homestate_core::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{later_rules::ReturnedPuts, relaxed_policy::RelaxedPolicy, report_merge::STEP_BYTES, upload};
+use super::{later_rules::ReturnedPuts, relaxed_policy::RelaxedPolicy, report_merge::read_step_records, upload};
 use crate::overlay::Overlay;
 
 const POSITIONED_PREFIX: &str = SystemKey::PositionedWrites.get_prefix();
@@ -151,7 +151,7 @@ impl ObsoleteSiblingScan {
         if let Some(relaxed) = self.relaxed_policy.as_mut().filter(|relaxed| !relaxed.is_finished()) {
             return relaxed.run_step(overlay, &self.markers);
         }
-        let records = overlay.log.read_records(self.scanned_position, STEP_BYTES)?;
+        let records = read_step_records(overlay, self.scanned_position)?;
         let headers = records.iter().flat_map(|record| record.iter_entries()).map(|(_, entry)| entry.header);
         let markers = headers.filter(|header| self.markers.find_origin(header.version).is_some());
         // The items are read first, because a read costs more with each write of the round.

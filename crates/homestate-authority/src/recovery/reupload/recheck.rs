@@ -29,7 +29,7 @@ use super::{
     later_rules::{LaterRules, Principals, ReturnedPuts, has_rule_after},
     lost_markers::DamagedReport,
     removed_reports::RemovedReports,
-    report_merge::STEP_BYTES,
+    report_merge::read_step_records,
     upload,
 };
 use crate::{markers::record_rule_markers, overlay::Overlay};
@@ -225,7 +225,7 @@ impl Recheck {
                     batch.map(|batch| Record { positions: Positions::new_contiguous(1, write_count), batch }),
                 )
             }
-            _ => overlay.log.read_records(self.scanned_position, STEP_BYTES)?,
+            _ => read_step_records(overlay, self.scanned_position)?,
         };
         let mut last_position = records.last().map_or(self.end_position, |record| record.positions.get_last());
         match pass {

@@ -17,7 +17,7 @@ use homestate_core::{
 };
 use rustc_hash::FxHashSet;
 
-use super::{later_rules::Principals, recheck::read_policies, report_merge::STEP_BYTES};
+use super::{later_rules::Principals, recheck::read_policies, report_merge::read_step_records};
 use crate::overlay::Overlay;
 
 #[derive(Debug)]
@@ -78,7 +78,7 @@ impl RelaxedPolicy {
     /// Scans the next part of the log.
     pub fn run_step(&mut self, overlay: &mut Overlay<'_>, markers: &RuleMarkers) -> Result<()> {
         let after = self.scanned_position;
-        let records = overlay.log.read_records(after, STEP_BYTES)?;
+        let records = read_step_records(overlay, after)?;
         let mut logged_policies = read_policies(&records)?;
         let entries = records.iter().flat_map(Record::iter_entries);
         for (position, Entry { header, .. }) in entries.filter(|(position, _)| *position > after) {

@@ -26,6 +26,7 @@ use homestate_core::{
     erasure::{ErasedWrites, Erasures, LoggedErasure},
     item::{Item, LiveVersion},
     membership,
+    record::Record,
     restore::{CopyOriginals, FormerKnowledge, RestoreState, Reuploads, SkippedWrites},
     system::{self, PURGE_HORIZON_KEY, is_system_key},
     view::ItemView,
@@ -42,6 +43,20 @@ use crate::overlay::Overlay;
 
 /// One step scans this much of the log.
 pub(super) const STEP_BYTES: usize = 1 << 20;
+
+/// Returns the records after `position` that one step scans. A read may return less, and each step costs a round.
+pub(super) fn read_step_records(overlay: &mut Overlay<'_>, mut position: Position) -> Result<Vec<Record>> {
+    let (mut records, mut remaining_bytes) = (Vec::new(), overlay.max_round_bytes.clamp(1, STEP_BYTES as u64) as usize);
+    while remaining_bytes > 0 {
+        let mut read = overlay.log.read_records(position, remaining_bytes)?;
+        let Some(last) = read.last() else { break };
+        position = last.positions.get_last();
+        remaining_bytes =
+            remaining_bytes.saturating_sub(read.iter().map(|record| record.batch.get_encoded_bytes()).sum());
+        records.append(&mut read);
+    }
+    Ok(records)
+}
 
 /// One actor's writes on the device.
 #[derive(Debug)]
@@ -198,7 +213,7 @@ impl ReportMerge {
 
     /// Scans the next part of the log, and returns whether it was the last.
     fn scan_records(&mut self, overlay: &mut Overlay<'_>) -> Result<bool> {
-        let records = overlay.log.read_records(self.scanned_position, STEP_BYTES)?;
+        let records = read_step_records(overlay, self.scanned_position)?;
         let scanned_range = self.scanned_position + 1..=self.end_position;
         let entries = records.iter().flat_map(|record| record.iter_entries());
         let (mut retired_writes, mut suspect_keys) = (Vec::new(), BTreeSet::new());

@@ -4,7 +4,9 @@ use homestate_core::{
     DeviceId, Position, Result, Version,
     batch::Batch,
     encoding::decode_positions,
+    item::LiveVersion,
     knowledge::VersionVector,
+    membership,
     restore::RestoreId,
     sync::manifest::collect_knowledge,
     system::SystemKey,
@@ -81,6 +83,32 @@ fn build_actors_key(device: DeviceId, index: usize) -> String {
     build_key(device, format_args!("actors/{index}"))
 }
 
+/// Treats the writes of each device whose enrollment the uploader lacks as if they never had a position, unless the uploader
+/// has seen the last restore. A replaced cluster that still runs accepts them, but it does not know their author's rights.
+fn unposition_unknown_authors(
+    overlay: &mut Overlay<'_>,
+    restore_id: RestoreId,
+    actors: &mut [ReuploadActor],
+) -> Result<()> {
+    let (state, seen) = (homestate_core::restore::get_state(overlay)?, collect_knowledge(actors));
+    for record in membership::list_devices(overlay)? {
+        // The uploader may have an earlier version of a record that has changed since the enrollment.
+        let is_unseen_enrollment = |live: &LiveVersion| {
+            !seen.contains(live.version)
+                && (record.enrolled_at_ms > state.start_time_ms || record.enrolled_at_ms == live.timestamp_ms)
+        };
+        if restore_id < state.id
+            && membership::get_device_item(overlay, record.device)?.versions.iter().all(is_unseen_enrollment)
+        {
+            actors
+                .iter_mut()
+                .filter(|entry| entry.device == record.device)
+                .for_each(|entry| entry.positioned_sequence = 0);
+        }
+    }
+    Ok(())
+}
+
 impl Upload {
     /// Resumes the device's stored upload, unless that came from a copy of its store which had seen
     /// more: the stored batches may then depend on writes that this session will not deliver.
@@ -89,9 +117,10 @@ impl Upload {
         device: DeviceId,
         restore_id: RestoreId,
         fork: Position,
-        actors: Vec<ReuploadActor>,
+        mut actors: Vec<ReuploadActor>,
         manifest_hash: Option<PrefixHash>,
     ) -> Result<Self> {
+        unposition_unknown_authors(overlay, restore_id, &mut actors)?;
         actors.iter().try_for_each(|entry| decode_positions(&entry.live_sequences).map(drop))?;
         super::report_merge::build_placeholders(actors.iter(), 0).map_or(Ok(()), |batch| batch.validate())?;
         let mut progress = Progress { fork, ..Progress::default() };
@@ -142,7 +171,7 @@ impl Upload {
 
     /// Reports whether no other device has stored more batches.
     pub fn is_largest(&self, overlay: &mut Overlay<'_>) -> Result<bool> {
-        for record in homestate_core::membership::list_devices(overlay)? {
+        for record in membership::list_devices(overlay)? {
             let other = read_private::<Progress>(overlay, &build_progress_key(record.device))?;
             if record.device != self.device && other.is_some_and(|other| other.batch_count > self.progress.batch_count)
             {

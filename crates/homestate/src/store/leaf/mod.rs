@@ -177,6 +177,7 @@ impl LeafState {
             if dropped != self.active {
                 crate::action::contested::record_unsubscription(transaction)?;
                 transaction.flush_index()?;
+                resave::record_dropped_writes(transaction, &self)?;
                 let used_bytes = quota::count_used_bytes(transaction)?;
                 rewrite_keyed_index(transaction, |key, row| {
                     row.entries.retain(|entry| entry.get_position().is_none() || self.holds(key))

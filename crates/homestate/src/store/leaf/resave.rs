@@ -4,7 +4,7 @@
 //! still lacks. They keep their versions, so a full replica's late report of them is a duplicate. A retirement of nothing
 //! stands for each write of the same actor that the leaf has dropped.
 
-use std::ops::ControlFlow;
+use std::{collections::BTreeSet, ops::ControlFlow};
 
 use homestate_core::{
     Position, Version,
@@ -14,8 +14,8 @@ use homestate_core::{
     log::LogSource,
     membership::{self, DeviceRecord},
     restore::{
-        CopyOriginals, LeafReportBuilder, LeafReportPart, SkippedWrites, SupersededWrites, has_predecessors,
-        is_reported_record,
+        CopyOriginals, LeafReportBuilder, LeafReportPart, ReportExtent, SkippedWrites, SupersededWrites,
+        has_predecessors, is_reported_record,
     },
     system,
     view::ItemView,
@@ -34,6 +34,43 @@ use crate::{
         rewind::save_rewind,
     },
 };
+
+/// Has the leaf's own writes that were live when it unsubscribed from their keys.
+const DROPPED_DOCUMENT: &str = "leaf/dropped-writes";
+
+/// Call it before the leaf drops the keys that `state` does not hold. The index must be flushed.
+pub(super) fn record_dropped_writes(transaction: &mut StoreTransaction<'_>, state: &LeafState) -> Result<()> {
+    let (device, entries) = (transaction.store.get_principal().device, transaction.get_actor_changes(0)?);
+    let mut own_actors =
+        FxHashSet::from_iter(entries.iter().filter(|entry| entry.device == device).map(|entry| entry.actor));
+    pending::scan_writes(
+        transaction.connection,
+        &transaction.state.unpositioned,
+        &VersionVector::default(),
+        |header, _| {
+            own_actors.extend((header.device == device).then_some(header.version.actor));
+            Ok(ControlFlow::Continue(()))
+        },
+    )?;
+    let mut dropped: BTreeSet<Version> = transaction.read_document(DROPPED_DOCUMENT)?.unwrap_or_default();
+    index::scan_rows(transaction.connection, &KeyRange::for_all_keys(), RowFilter::All, |key, row, _| {
+        if !system::is_system_key(key) && !state.holds(key) {
+            let versions = row.iter_visible(transaction.state.head.position).map(|entry| entry.version);
+            dropped.extend(versions.filter(|version| own_actors.contains(&version.actor)));
+        }
+        ControlFlow::Continue(())
+    })?;
+    if dropped.is_empty() { Ok(()) } else { transaction.write_document(DROPPED_DOCUMENT, &dropped) }
+}
+
+/// Returns the dropped writes that `writes` lack and follow.
+fn list_passed_writes(transaction: &StoreTransaction<'_>, writes: &[FormerWrite]) -> Result<Vec<Version>> {
+    let mut dropped: BTreeSet<Version> = transaction.read_document(DROPPED_DOCUMENT)?.unwrap_or_default();
+    let versions = writes.iter().map(|write| write.header.version);
+    versions.clone().for_each(|version| _ = dropped.remove(&version));
+    let last_versions = VersionVector::from_iter(versions);
+    Ok(dropped.into_iter().filter(|version| last_versions.contains(*version)).collect())
+}
 
 /// A write that the leaf held before it replaced its log.
 struct FormerWrite {
@@ -68,11 +105,12 @@ pub fn build_report(transaction: &mut StoreTransaction<'_>, max_batch_raw_bytes:
         let live_versions = aliases.chain(live_versions.iter().copied());
         SupersededWrites::new(fork, state.active, &seen, live_versions, &SkippedWrites::load(transaction)?)
     };
+    let extent = ReportExtent { positioned, dropped_versions: list_passed_writes(transaction, &writes)? };
     let mut report = LeafReportBuilder::new(fork, max_batch_raw_bytes);
     for FormerWrite { key, header, value } in received_writes.into_iter().chain(writes) {
         report.add_write(&WriteHeader { key: &key, ..header }, &value);
     }
-    Ok(report.finish(superseded, (!transaction.state.is_repairing).then_some(positioned)))
+    Ok(report.finish(superseded, (!transaction.state.is_repairing).then_some(extent)))
 }
 
 pub struct FormerWrites {

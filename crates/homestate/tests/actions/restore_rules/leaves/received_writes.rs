@@ -214,6 +214,37 @@ fn erasure_that_only_a_leaf_has_seen_stays_in_effect_outside_its_subscription() 
 }
 
 #[test]
+fn later_write_of_a_leaf_does_not_hide_one_that_it_has_dropped_with_its_subscription() {
+    // The holder is another leaf, or a full replica that reports after an override.
+    for (holder, is_unsent) in [(FOURTH, false), (PHONE, false), (PHONE, true)] {
+        let mut world = create_unheld_world();
+        world.enroll_store(Some(LeafSubscription::for_prefixes(["note/"])));
+        world.get_store(WATCH).subscribe_prefix("note/").unwrap();
+        world.sync_all();
+        let backup = world.log.clone();
+        put(&world, WATCH, "note/a", "dropped");
+        if !is_unsent {
+            world.sync(WATCH);
+        }
+        world.get_store(WATCH).unsubscribe_prefix("note/").unwrap();
+        put(&world, WATCH, "rule/seat", "aisle");
+        [WATCH, holder].into_iter().for_each(|index| world.sync(index));
+        restore_backup(&mut world, backup);
+        if holder == PHONE {
+            world.send_as_operator(OVERRIDE).unwrap();
+        }
+        run_sessions(&mut world, &[WATCH, FOURTH, LAPTOP, PHONE].repeat(3));
+        for index in [LAPTOP, PHONE, FOURTH] {
+            assert_eq!(
+                read_values(&world, index, "note/a"),
+                ["dropped"],
+                "device {index}, holder {holder}, {is_unsent}"
+            );
+        }
+    }
+}
+
+#[test]
 fn leaf_returns_the_value_beside_a_forbidden_write_once() {
     let mut world = create_unheld_world();
     world.put_from_cloud("rule/seat", "window");

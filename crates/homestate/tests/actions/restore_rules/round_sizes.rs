@@ -180,15 +180,15 @@ fn offline_commits_with_success_writes_take_no_entry_of_the_hold_index() {
             let writes_on_success = crate::sequences::build_writes(&format!("log/{index}"), "on");
             let action =
                 Action { executor: Executor::Device, writes_on_success, ..Action::new(index.to_string(), "timer") };
-            assert_eq!(world.submit(WATCH, action).outcome, Some(outcome));
+            assert_eq!(world.submit(PHONE, action).outcome, Some(outcome));
         }
         world.restore();
-        world.sync(WATCH);
+        world.sync(PHONE);
         assert!(restore::get_awaited_devices(&mut world.log).unwrap().is_some());
         let index = world.log.get_item(homestate_core::system::SystemKey::Holds.get_key()).unwrap();
         assert!(index.iter_values().all(|value| value.len() < 100), "{outcome:?}");
         world.sync_all();
         let expected_count = if outcome == Outcome::Succeeded { 300 } else { 0 };
-        assert_eq!(world.get_store(PHONE).list("log/").unwrap().items.len(), expected_count);
+        assert_eq!(world.get_store(LAPTOP).list("log/").unwrap().items.len(), expected_count);
     }
 }

@@ -53,7 +53,13 @@ Gate excess in ms, of about 5,040 requests, and of the 310 by the library. Befor
 | The first three changes | 10 | 31 | 534 | 1,965 | 7 | 1,728 | 171 | 66 |
 | | 8 | 17 | 541 | 1,759 | 9 | 1,154 | 14 | 74 |
 | | 11 | 49 | 424 | 1,862 | 12 | 1,862 | 53 | 65 |
+| All four changes | 6 | 12 | 169 | 688 | 0 | 481 | 14 | 68 |
+| | 9 | 24 | 556 | 2,087 | 8 | 996 | 144 | 67 |
+| | 11 | 35 | 174 | 737 | 0 | 513 | 18 | 67 |
 
+The last three ran in a row, half an hour later, with the same servers as the three before. The fourth change cut the longest wait from 10 to 25 s
+from 1,220 to 1,759 ms to 274 ms. Two runs meet the target. The third missed it in the two seconds in which the silent node's devices
+arrive, while the generator lagged ten times as much. Its waits were not traced, and no run on an idle machine or at the original size was made.
 
 ## The abandoned snapshots
 

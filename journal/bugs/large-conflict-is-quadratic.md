@@ -8,6 +8,8 @@
 
 **Fix.** With 32 entries and updates, a flush groups the row's entries by version, and an update gets only those that it names.
 
+The script's two sizes take 0.14 and 0.54 s of CPU time in a dev build, against 0.5 and 6.6 s in the earlier release build.
+
 **Siblings.** An update with many superseded versions looks them up in a set. The rest of the resolution of such a conflict was not measured.
 
 **Test.** `an_update_of_a_large_conflict_visits_no_other_entry`, `indexed_updates_equal_single_ones`.

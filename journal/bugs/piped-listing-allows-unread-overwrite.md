@@ -14,5 +14,6 @@ the command records them. Two unfinished listings of nested prefixes counted as 
 
 **Test.** `a_put_during_or_after_a_partly_printed_read_keeps_a_later_version`, `a_later_read_that_is_not_printed_whole_allows_no_overwrite`, `a_handle_keeps_a_version_that_follows_its_failed_export`.
 
-**Cost.** The first listing of a prefix commits twice, and a `get` still once. A put during an output conflicts with a version that only this output has
+**Cost.** The first `list` of a prefix commits twice, and its median went from 35 to 55 ms. A first `get` (38 and 35 ms), a repeated read (13 and 11 ms)
+and a `put` (42 and 35 ms) are no slower (dev builds, a loaded machine, 40 alternating runs). A put during an output conflicts with a version that only this output has
 shown, if an earlier command has shown an older one. To avoid that, the record would have to be atomic with each write to the pipe.

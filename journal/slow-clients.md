@@ -36,9 +36,24 @@ That threshold has a price. The release build of b45489b7, with the setting in i
 | Write of 8 MB | 94 ms | 125, 133 |
 | Download of 120 MB | 120 ms | 240, 190 |
 
-Three more runs failed on a leader change under the machine's load. So the low threshold applies only while the spool is in use.
+Three more runs failed on a leader change under the machine's load. So the low threshold applies only while the spool is in use. The relaying node then grew by 105 MiB.
 
 ## Forwarded requests over HTTP/2
 
 A forwarded `get` took 0.52, 0.49 and 0.50 ms of CPU time with HTTP/1.1, and 0.58, 0.49 and 0.47 ms with HTTP/2, in alternating runs of 5,000
 requests from eight clients. The difference is within the noise. The throughput of one connection on an idle machine was not measured.
+
+## A mix under a memory cap
+
+One run of 30 minutes, with the low threshold always on. Three nodes had 4,096 descriptors, 64 MiB each of bulk bytes and cache, and an `RLIMIT_DATA` of
+1,664 MiB, which is their documented total. The load was 36 devices on links of 512 kbit/s with downloads of 8 MB, 12 of them with uploads of 6 MB, and 10,000
+webhooks for an unreachable target. Every 45 s came 600 change streams, 120 unread event pages and 90 unread lists. A node was killed 13 times, and its devices
+reconnected. There was no large reconnect storm.
+
+| | Result |
+|---|---|
+| Highest resident memory of a node | 748 MiB, with no trend. No allocation failed |
+| Another household's 2,774 actions, apart from the 15 s after each kill | p50 28 ms, p99 157 ms, longest 558 ms |
+| Longest push to a fast device in a household of slow ones | 0.1 s |
+| Devices that had their first download, and their upload, at the end | 36 of 36, and 12 of 12 |
+| Failed requests | 3 of those actions got `EPIPE`. Their client reused an idle connection without checking it, which the node had probably closed at its limit |

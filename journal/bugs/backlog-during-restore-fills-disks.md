@@ -10,7 +10,7 @@
 then only deletes its stored writes.
 
 **Result.** Each disk keeps 291 MiB free. Neither script passes yet with a dev build at a load average near 100: 6 of the other household's 16 puts
-timed out or got 503, and the upload of 6,000 commits timed out after 100 s. The cause is not traced. A suspect: once a round is full, such a commit still takes an entry.
+timed out or got 503, and the upload of 6,000 commits timed out after 100 s. The control passes under that load. `backlog-during-restore-stalls-shard` is the expected failure. The cause is not traced. A suspect: once a round is full, such a commit still takes an entry.
 
 **Remains.** Successes whose writes the authority must apply still take entries during a hold, and the rounds that resume them ignore the disk's reserve.
 

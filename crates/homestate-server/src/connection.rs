@@ -52,6 +52,8 @@ impl Drop for GaugeGuard {
 struct DirectState {
     identity: DeviceIdentity,
     slot: Slot,
+    /// The device has asked for them, so it is in the foreground.
+    has_heartbeats: bool,
 }
 
 pub(crate) struct Connection {
@@ -86,7 +88,7 @@ impl Connection {
         slot: Slot,
     ) -> Box<Self> {
         let connection = Self::new(node, Either::Left(stream), issuer_number);
-        Box::new(Self { direct: Some(DirectState { identity, slot }), ..connection })
+        Box::new(Self { direct: Some(DirectState { identity, slot, has_heartbeats: false }), ..connection })
     }
 
     pub fn from_node(node: &Node, stream: RelayStream, issuer_number: u32) -> Box<Self> {
@@ -101,6 +103,10 @@ impl Connection {
     /// Returns the identity if the device is connected to this node, which then routes its next session too.
     pub fn get_direct_identity(&self) -> Option<&DeviceIdentity> {
         self.direct.as_ref().map(|direct| &direct.identity)
+    }
+
+    pub fn has_heartbeats(&self) -> bool {
+        self.direct.as_ref().is_some_and(|direct| direct.has_heartbeats)
     }
 
     /// Postpones the connection's eviction. Any input does that too.
@@ -118,6 +124,13 @@ impl Connection {
         let result = self.framed.poll_receive_frame(context);
         if self.framed.get_received_bytes() != initial_bytes {
             self.record_activity();
+        }
+        // That message is only its variant's index and a flag.
+        if let (Poll::Ready(Ok(Frame::Resident(body))), Some(direct)) = (&result, &mut self.direct)
+            && body.len() == 2
+            && let Ok(Message::SetHeartbeats { is_enabled }) = homestate_net::decode_frame(body)
+        {
+            direct.has_heartbeats = is_enabled;
         }
         result
     }
@@ -151,9 +164,25 @@ impl Connection {
         }
     }
 
-    /// Ends the session, and discards its input until the device starts the next one. Returns false after an eviction.
-    pub async fn exchange_restarts(&mut self) -> homestate_net::Result<bool> {
+    /// Resolves when the device sends a byte, or the connection is evicted. It discards that input.
+    async fn wait_for_input(&mut self) -> homestate_net::Result<()> {
+        let initial_bytes = self.framed.get_received_bytes();
+        poll_fn(|context| {
+            let _ = self.framed.poll_flush(context)?;
+            let has_frame = self.poll_receive_frame(context)?.is_ready();
+            let has_input = has_frame || self.framed.get_received_bytes() != initial_bytes;
+            if has_input { Poll::Ready(Ok(())) } else { self.poll_eviction(context).map(Ok) }
+        })
+        .await
+    }
+
+    /// Ends the session after `max_delay` or at the device's next input, and discards its input until the device starts the
+    /// next one. Returns false after an eviction.
+    pub async fn exchange_restarts(&mut self, max_delay: Duration) -> homestate_net::Result<bool> {
         self.overload_timer = None;
+        if !max_delay.is_zero() {
+            timeout(max_delay, self.wait_for_input()).await.unwrap_or(Ok(()))?;
+        }
         self.framed.queue(&Message::Restart)?;
         poll_fn(|context| {
             if self.poll_eviction(context).is_ready() {

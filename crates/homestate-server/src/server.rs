@@ -235,7 +235,7 @@ fn start_node(config: Config, secrets: NodeSecrets, worker_count: usize) -> Resu
         config,
         disk_reserve,
         storage,
-        session_forwarder: SessionForwarder::new(executor.clone(), proxy_connector),
+        session_forwarder: SessionForwarder::new(executor.clone(), proxy_connector, worker_count),
         test_controls,
         supervisor: Default::default(),
     });

@@ -12,6 +12,7 @@ mod multiplex;
 mod port_probe;
 mod repair_wait;
 mod requests;
+mod restart_pacer;
 mod session;
 
 use std::{sync::Arc, time::Duration};

@@ -27,7 +27,7 @@ use tokio::{
     time::timeout,
 };
 
-use super::{CONNECT_TIMEOUT, Preamble, connect_to_node, session::accept_session};
+use super::{CONNECT_TIMEOUT, Preamble, connect_to_node, restart_pacer::RestartPacer, session::accept_session};
 use crate::{Node, NodeId, connection::Stream};
 
 /// Holds the device's identity, in `postcard` and Base64.
@@ -61,11 +61,12 @@ pub(crate) struct SessionForwarder {
     executor: Executor,
     connector: Connector,
     connections: Mutex<FxHashMap<String, Arc<SharedConnection>>>,
+    pub(super) restart_pacer: RestartPacer,
 }
 
 impl SessionForwarder {
-    pub fn new(executor: Executor, connector: Connector) -> Self {
-        Self { executor, connector, connections: Mutex::default() }
+    pub fn new(executor: Executor, connector: Connector, thread_count: usize) -> Self {
+        Self { executor, connector, connections: Mutex::default(), restart_pacer: RestartPacer::new(thread_count) }
     }
 
     /// Returns `None` if the node at `address` is unreachable, does not lead the device's shard, or has another issuer.

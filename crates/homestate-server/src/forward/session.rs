@@ -14,7 +14,7 @@ use std::{
 use homestate_consensus::{Leader, ShardId};
 use homestate_core::wire::{CloseReason, Message};
 use homestate_net::{DeviceIdentity, decode_frame};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::{LeaderSearch, RelayStream, wait_for_leader_change};
 use crate::{
@@ -76,7 +76,12 @@ pub(crate) fn restart_session(node: Arc<Node>, mut connection: Box<Connection>) 
     let restart = async move {
         // Dropping a relayed stream resets it, and the relaying node then restarts the session.
         let Some(identity) = connection.get_direct_identity().cloned() else { return };
-        match timeout(RESTART_TIMEOUT, connection.exchange_restarts()).await {
+        let delay = if connection.has_heartbeats() {
+            Duration::ZERO
+        } else {
+            node.session_forwarder.restart_pacer.reserve_restart(Instant::now())
+        };
+        match timeout(delay + RESTART_TIMEOUT, connection.exchange_restarts(delay)).await {
             Ok(Ok(true)) => {
                 node.metrics.restarted_sessions.inc();
                 route_session(node, identity, connection).await;

@@ -13,7 +13,7 @@ INTRODUCTION = """
 Each breaks a documented promise, and CI runs its test as an expected failure. The ranks are model-labelled: **1** loses
 confirmed data, repeats an effect or runs a forbidden one, overspends, breaks causal order or convergence, stops for
 good, leaks private data or accepts a revoked credential; **2** is any other wrong answer, crash, hang or leak; **3** is
-any other broken promise. [Further bugs](journal/open-bugs/without-tests.md), five of rank 1, have no test yet.
+any other broken promise. [Further bugs and leads](journal/open-bugs/without-tests.md) have no test yet.
 
 | Rank and test | Issue |
 |---|---|

@@ -1,4 +1,4 @@
-# Known issue, rank 2: Two healthy nodes of three stall.
+# Known issue, rank 2: Two healthy nodes of three stall until `confirm-disk`.
 # Not strict: it depends on timing.
 # Needs 2 cores for 90 s.
 """Node 1 of three pauses for 4 s, node 2 dies, and node 1 resumes. Nodes 1 and 3 have their own disks and have never

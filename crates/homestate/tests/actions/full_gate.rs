@@ -249,3 +249,23 @@ fn group_with_an_approval_waits_for_the_limit_that_is_full() {
     assert_eq!(world.get_status(WATCH, "flight").detail, Some(contract::build_full_gate_cause().detail));
     assert!(list_sent_actions(&mut world, WATCH).is_empty());
 }
+
+#[test]
+fn permit_request_for_a_lost_commit_is_not_repeated_at_a_full_gate() {
+    let [status, expected] = [true, false].map(|is_full| {
+        let mut world = World::create();
+        if is_full {
+            fill_gate(&mut world);
+        }
+        let backup = world.log.clone();
+        world.get_store(PHONE).replace_effect_handler(None);
+        let action = Action { executor: Executor::Device, ..build_schedule("trip".into(), world.now_ms - 1) };
+        assert_committed(&world.submit_and_sync(PHONE, action));
+        world.restore_snapshot(backup);
+        assert!(list_sent_actions(&mut world, PHONE).len() <= 3);
+        (0..2).for_each(|_| world.sync_all());
+        let status = world.get_status(PHONE, "trip");
+        (status.state, status.outcome, world.effects.len())
+    });
+    assert_eq!(status, expected);
+}

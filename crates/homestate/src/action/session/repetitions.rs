@@ -89,15 +89,21 @@ impl RepetitionFilter {
         members: impl Iterator<Item = &'a Entry> + Clone,
         answer: Option<FullAnswer>,
     ) -> Result<Repetition> {
-        let cause = match &leader.progress.phase {
-            Phase::Sent(cause)
+        let cause = match (&leader.progress.phase, answer) {
+            (Phase::Sent(cause) | Phase::Cancelling(cause), _)
+                if matches!(cause.reason, Reason::EscrowRecall | Reason::Cancelling) =>
+            {
+                return Ok(Repetition::Due);
+            }
+            (Phase::Sent(cause), Some(_)) => Some(cause),
+            (Phase::Sent(cause), None)
                 if leader.progress.phase.is_held_by_gate() && leader.get_send_deadline_ms().is_none() =>
             {
-                cause
+                Some(cause)
             }
-            // A cancellation waits for a slot only during a restore hold.
-            Phase::Cancelling(cause) if answer.is_some() && cause.reason == Reason::CloudRestored => cause,
-            _ => return Ok(Repetition::Due),
+            // A cancellation, and the request for the permit of a lost commit, need a slot only during a restore hold.
+            (_, Some(_)) => None,
+            (_, None) => return Ok(Repetition::Due),
         };
         let now_ms = step.holder.get_latest_cloud_ms(step.now.boot_time).unwrap_or(step.now.wall_ms);
         if self.index.is_none() {
@@ -122,7 +128,10 @@ impl RepetitionFilter {
             }
             return Ok(Repetition::Unnecessary);
         }
-        let Some(limit) = self.find_limit(cause) else {
+        let limit = cause.map_or(Some(Limit::Restore), |cause| self.find_limit(cause));
+        // A held record without an index entry may have replaced the cause of the answer.
+        let default_limit = if self.is_restore_held { Limit::Restore } else { Limit::Household };
+        let Some(limit) = limit.or(answer.map(|_| default_limit)) else {
             // The download has not reached the hold.
             return Ok(if is_restoring { Repetition::Due } else { Repetition::Deferred });
         };

@@ -35,6 +35,7 @@ mod overlay;
 mod partial_uploads;
 mod probe;
 mod quota_enforcer;
+mod record_index;
 mod recovery;
 mod request_ids;
 mod returning_holder;

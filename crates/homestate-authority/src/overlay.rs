@@ -20,6 +20,7 @@ use super::{
     item_cache::ItemCache,
     key_index::KeyIndex,
     quota_enforcer::{count_raw_bytes, count_write_bytes},
+    record_index::RecordIndex,
     shared_scan::SharedScan,
 };
 
@@ -82,6 +83,7 @@ pub(super) struct Overlay<'a> {
     epoch: EpochId,
     committed_head: Cursor,
     records: Vec<Record>,
+    record_index: RecordIndex,
     /// The position of the last record's last write. `writes` follow it.
     record_head: Position,
     writes: Vec<PendingWrite>,
@@ -109,6 +111,7 @@ impl<'a> Overlay<'a> {
             epoch,
             committed_head,
             records: Vec::with_capacity(1),
+            record_index: RecordIndex::default(),
             record_head: committed_head.position,
             writes: Vec::new(),
             write_index: KeyIndex::default(),
@@ -399,9 +402,7 @@ impl<'a> Overlay<'a> {
     }
 
     fn apply_round_writes(&mut self, Item { key, mut versions }: Item) -> Result<Item> {
-        for record in &self.records {
-            record.apply_to_item(&key, &mut versions, &self.system_values)?;
-        }
+        self.record_index.apply_to_item(&self.records, &key, &mut versions, &self.system_values)?;
         for index in self.write_index.find_key(&self.writes, &key) {
             let (position, write) = (self.record_head + 1 + index as u64, &self.writes[index]);
             write.get_header(self.now_ms).apply_to(&mut versions, Some(position), || Ok(write.value.clone()))?;
@@ -411,10 +412,9 @@ impl<'a> Overlay<'a> {
 
     fn find_pending_keys(&mut self, prefix: &str, after_key: Option<&str>) -> BTreeSet<String> {
         let is_match = |key: &[u8]| is_under_prefix(key, prefix) && Some(key) > after_key.map(str::as_bytes);
-        let batches = self.records.iter().map(|record| &record.batch).filter(|batch| batch.keys.may_contain(prefix));
-        let record_keys = batches.flat_map(|batch| find_entries(&batch.versions, &batch.keys, is_match));
-        let write_keys = self.write_index.find_prefix(&self.writes, prefix).filter(|key| is_match(key.as_bytes()));
-        record_keys.map(|entry| entry.header.key).chain(write_keys).map(str::to_owned).collect()
+        let record_keys = self.record_index.find_prefix(&self.records, prefix);
+        let keys = record_keys.chain(self.write_index.find_prefix(&self.writes, prefix));
+        keys.filter(|key| is_match(key.as_bytes())).map(str::to_owned).collect()
     }
 }
 

@@ -33,11 +33,16 @@ impl LogCache {
         Ok(build_item(key.to_owned(), versions))
     }
 
-    /// Omits the values if they are larger together than one value can be.
+    /// Omits the values if they are larger together than one value can be, and those that a decoded record has dropped.
     pub(super) fn get_versions(&mut self, key: &str) -> Result<Item> {
         let mut versions = self.find_versions(key)?;
         if count_value_bytes(&versions) > MAX_VALUE_BYTES && !is_system_key(key) {
             self.load_headers(&mut versions)?;
+        }
+        let decoded = &self.reader_state.decoded_records;
+        for stored in versions.iter_mut().filter(|stored| stored.payload.is_none() && !is_system_key(key)) {
+            stored.payload =
+                decoded.find_payload(stored).or_else(|| decoded.find_header(stored.position)).map(Box::new);
         }
         self.load_payloads(versions.iter_mut())?;
         Ok(build_item(key.to_owned(), versions))

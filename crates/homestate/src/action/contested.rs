@@ -14,7 +14,7 @@ mod refusals;
 mod retention;
 mod single_stores;
 
-use std::collections::BTreeMap;
+use std::{cell::LazyCell, collections::BTreeMap};
 
 use homestate_core::{
     Knowledge, Position,
@@ -25,7 +25,11 @@ use homestate_core::{
 };
 
 use self::{
-    acknowledgements::Acknowledger, causes::Comparison, changes::Change, refusals::Refusals, retention::Retention,
+    acknowledgements::Acknowledger,
+    causes::Comparison,
+    changes::{Change, ChangesByKey},
+    refusals::Refusals,
+    retention::Retention,
 };
 use super::{
     entry::LocalTime,
@@ -268,8 +272,11 @@ impl Watches {
             return Ok(contested);
         }
         let mut comparison = Comparison::load(transaction, changes)?;
+        let changes_by_key = LazyCell::new(|| ChangesByKey::new(changes));
         for (id, groups) in candidates {
             if let Some(watch) = read_watch(transaction, id)?
+                && let covered = watch.is_large().then(|| changes_by_key.select_changes(&watch.reads))
+                && let groups = covered.as_deref().map_or(groups, |covered| vec![covered])
                 && let writes = writes.entry(watch.request_id.clone()).or_default()
                 && let Some(cause) =
                     comparison.find_cause(transaction, &watch, groups.into_iter().flatten().copied(), writes)?

@@ -110,7 +110,7 @@ struct Content {
 }
 
 /// The document may end before the field.
-fn deserialize_last_field<'de, D: serde::Deserializer<'de>, T: Deserialize<'de>>(
+pub(super) fn deserialize_last_field<'de, D: serde::Deserializer<'de>, T: Deserialize<'de>>(
     deserializer: D,
 ) -> Result<Option<T>, D::Error> {
     Ok(Option::deserialize(deserializer).unwrap_or_default())

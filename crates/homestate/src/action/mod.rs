@@ -62,6 +62,7 @@ mod transfers;
 mod unguarded_debits;
 mod version_1;
 mod version_2;
+mod watch_chunks;
 mod watch_index;
 
 use std::time::Duration;

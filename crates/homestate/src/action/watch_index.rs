@@ -3,6 +3,8 @@
 //! A watch is one document, and one index document for each key or prefix that it read. Within a selector the index is
 //! in commit order, so a lookup reads only the commits that a write's author had not seen, and those whose order a
 //! restore has lost. Memory holds a filter of fixed size, which spares most writes the lookup.
+//!
+//! A watch with many reads is indexed by a few prefixes that cover them, and keeps them in [shared chunks](super::watch_chunks).
 
 use std::collections::BTreeSet;
 
@@ -19,13 +21,16 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
     contested::commit_positions::read_commit_write,
-    entry::{LocalTime, build_document_name, parse_document_id},
+    entry::{LocalTime, build_document_name, deserialize_last_field, parse_document_id},
+    watch_chunks::{CHUNK_PREFIX, ChunkId, load_reads, release_reads, store_reads},
 };
 use crate::{Result, StoreTransaction};
 
 pub(super) const WATCH_PREFIX: &str = "action/watch/";
 /// Followed by the selector, the commit order and the watch's id.
 const INDEX_PREFIX: &str = "action/watched/";
+/// The index documents of one watch.
+const MAX_SELECTORS: usize = 8;
 const FILTER_WORD_COUNT: usize = 512;
 /// A filter is rebuilt once this many index documents, and as many as it was built from, have been deleted.
 const MIN_FILTER_DELETIONS: usize = 1024;
@@ -38,6 +43,27 @@ pub(super) struct Watch {
     pub position: Position,
     pub kind: WatchKind,
     pub committed_at: LocalTime,
+}
+
+/// The document of a watch.
+#[derive(Serialize, Deserialize)]
+struct StoredWatch {
+    watch: Watch,
+    /// If present, these have the reads, and the index has [`Watch::list_covering_selectors`].
+    #[serde(deserialize_with = "deserialize_last_field")]
+    chunks: Option<Vec<ChunkId>>,
+}
+
+impl StoredWatch {
+    fn read(transaction: &StoreTransaction<'_>, id: u64) -> Result<Option<Self>> {
+        transaction.read_document(&build_document_name(WATCH_PREFIX, id))
+    }
+
+    /// Returns `None` if damage has destroyed a part of the reads.
+    fn load_watch(self, transaction: &StoreTransaction<'_>) -> Result<Option<Watch>> {
+        let Some(chunks) = self.chunks else { return Ok(Some(self.watch)) };
+        Ok(load_reads(transaction, &chunks)?.map(|reads| Watch { reads, ..self.watch }))
+    }
 }
 
 /// Stored by index. Releases before 0.4.0 stored the first two, as a boolean.
@@ -115,7 +141,7 @@ pub(super) fn find_commit_position(transaction: &mut StoreTransaction<'_>, id: &
 }
 
 /// Identifies a key or a prefix. A collision only adds candidates to a lookup.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct SelectorId(u64);
 
 impl SelectorId {
@@ -182,19 +208,76 @@ impl Watch {
         }
     }
 
-    /// Calls `write_document` with the name and the bytes of each document of the watch `id`.
+    /// Calls `write_document` with the name and the bytes of each document of the watch `id`, with an index document for each read.
     pub fn write_documents(&self, id: u64, write_document: impl Fn(&str, &[u8]) -> Result<()>) -> Result<()> {
-        let entry = postcard::to_stdvec(&self.build_index_entry())?;
-        self.iter_index_names(id).try_for_each(|name| write_document(&name, &entry))?;
+        self.write_index_documents(id, &self.list_selectors(false), &write_document)?;
         write_document(&build_document_name(WATCH_PREFIX, id), &postcard::to_stdvec(self)?)
     }
 
-    fn iter_index_names(&self, id: u64) -> impl Iterator<Item = String> {
+    fn write_index_documents(
+        &self,
+        id: u64,
+        selectors: &[SelectorId],
+        write_document: impl Fn(&str, &[u8]) -> Result<()>,
+    ) -> Result<()> {
+        let entry = postcard::to_stdvec(&self.build_index_entry())?;
+        self.iter_index_names(id, selectors).try_for_each(|name| write_document(&name, &entry))
+    }
+
+    /// Stores the watch as `id`, and returns the selectors under which it is indexed.
+    fn store(&self, transaction: &StoreTransaction<'_>, id: u64, is_chunked: bool) -> Result<Vec<SelectorId>> {
+        let write_document = |name: &str, bytes: &[u8]| transaction.write_document_bytes(name, bytes);
+        let selectors = self.list_selectors(is_chunked);
+        if !is_chunked {
+            return self.write_documents(id, write_document).map(|()| selectors);
+        }
+        self.write_index_documents(id, &selectors, write_document)?;
+        let watch = Self { request_id: self.request_id.clone(), reads: ReadSet::default(), ..*self };
+        let stored = StoredWatch { watch, chunks: Some(store_reads(transaction, &self.reads)?) };
+        transaction.write_document(&build_document_name(WATCH_PREFIX, id), &stored).map(|()| selectors)
+    }
+
+    /// Deletes the documents of the watch `id`, and returns the number of its selectors.
+    fn delete(&self, transaction: &StoreTransaction<'_>, id: u64) -> Result<usize> {
+        let chunks = StoredWatch::read(transaction, id)?.and_then(|stored| stored.chunks);
+        let selectors = self.list_selectors(chunks.is_some());
+        self.iter_index_names(id, &selectors).try_for_each(|name| transaction.delete_document(&name))?;
+        release_reads(transaction, &chunks.unwrap_or_default())?;
+        transaction.delete_document(&build_document_name(WATCH_PREFIX, id)).map(|()| selectors.len())
+    }
+
+    /// The index may then name it for writes that none of its reads covers.
+    pub fn is_large(&self) -> bool {
+        self.reads.iter().nth(MAX_SELECTORS).is_some()
+    }
+
+    fn list_selectors(&self, is_chunked: bool) -> Vec<SelectorId> {
+        if is_chunked { self.list_covering_selectors() } else { self.reads.iter().map(SelectorId::for_read).collect() }
+    }
+
+    /// Splits the sorted names of the reads where neighbours have least in common, and returns each part's common prefix.
+    /// The result is stored, so it must not change.
+    fn list_covering_selectors(&self) -> Vec<SelectorId> {
+        let mut names = Vec::from_iter(self.reads.iter().map(|read| read.get_name().as_bytes()));
+        names.sort_unstable();
+        let count_common_bytes = |left: &[u8], right: &[u8]| left.iter().zip(right).take_while(|(a, b)| a == b).count();
+        let mut boundaries =
+            Vec::from_iter((1..names.len()).map(|index| (count_common_bytes(names[index - 1], names[index]), index)));
+        boundaries.sort_unstable();
+        let mut starts = Vec::from_iter(boundaries.iter().take(MAX_SELECTORS - 1).map(|(_, index)| *index));
+        starts.extend([0, names.len()]);
+        starts.sort_unstable();
+        let build_selector = |bounds: &[usize]| {
+            let (first, last) = (names[bounds[0]], names[bounds[1] - 1]);
+            SelectorId::for_prefix(&first[..count_common_bytes(first, last)])
+        };
+        starts.windows(2).map(build_selector).collect()
+    }
+
+    fn iter_index_names(&self, id: u64, selectors: &[SelectorId]) -> impl Iterator<Item = String> {
         let order = if self.kind == WatchKind::Gated { self.position } else { 0 };
         let section = self.build_index_entry().get_section();
-        self.reads
-            .iter()
-            .map(move |read| format!("{}{order:016x}/{id:016x}", SelectorId::for_read(read).build_name_prefix(section)))
+        selectors.iter().map(move |selector| format!("{}{order:016x}/{id:016x}", selector.build_name_prefix(section)))
     }
 }
 
@@ -272,9 +355,9 @@ impl WatchIndex {
     }
 
     pub fn insert_watch(&mut self, transaction: &StoreTransaction<'_>, watch: &Watch) -> Result<()> {
-        watch.write_documents(self.next_id, |name, bytes| transaction.write_document_bytes(name, bytes))?;
+        let selectors = watch.store(transaction, self.next_id, watch.is_large())?;
         if let Some(filter) = &mut self.filter {
-            watch.reads.iter().for_each(|read| filter.insert(SelectorId::for_read(read)));
+            selectors.into_iter().for_each(|selector| filter.insert(selector));
         }
         self.oldest.get_or_insert((self.next_id, watch.committed_at));
         self.next_id += 1;
@@ -282,10 +365,9 @@ impl WatchIndex {
     }
 
     pub fn remove_watch(&mut self, transaction: &StoreTransaction<'_>, id: u64, watch: &Watch) -> Result<()> {
-        watch.iter_index_names(id).try_for_each(|name| transaction.delete_document(&name))?;
-        transaction.delete_document(&build_document_name(WATCH_PREFIX, id))?;
+        let selector_count = watch.delete(transaction, id)?;
         self.filter.take_if(|filter| {
-            filter.deletions_until_rebuild = filter.deletions_until_rebuild.saturating_sub(watch.reads.iter().count());
+            filter.deletions_until_rebuild = filter.deletions_until_rebuild.saturating_sub(selector_count);
             filter.deletions_until_rebuild == 0
         });
         if self.oldest.is_some_and(|(oldest_id, _)| oldest_id == id) {
@@ -312,16 +394,18 @@ impl WatchIndex {
 
 /// Derives the index from the watches again. Call it after a repair, which may have lost documents of either.
 pub(super) fn rebuild_watch_index(transaction: &StoreTransaction<'_>) -> Result<()> {
-    for (name, ()) in transaction.list_documents::<()>(INDEX_PREFIX)? {
-        transaction.delete_document(&name)?;
+    let watches = list_watches(transaction)?;
+    for prefix in [INDEX_PREFIX, CHUNK_PREFIX, WATCH_PREFIX] {
+        for (name, ()) in transaction.list_documents::<()>(prefix)? {
+            transaction.delete_document(&name)?;
+        }
     }
-    let write_document = |name: &str, bytes: &[u8]| transaction.write_document_bytes(name, bytes);
-    list_watches(transaction)?.iter().try_for_each(|(id, watch)| watch.write_documents(*id, write_document))
+    watches.iter().try_for_each(|(id, watch)| watch.store(transaction, *id, watch.is_large()).map(drop))
 }
 
 /// Returns `None` for an id whose document was lost to damage.
 pub(super) fn read_watch(transaction: &StoreTransaction<'_>, id: u64) -> Result<Option<Watch>> {
-    transaction.read_document(&build_document_name(WATCH_PREFIX, id))
+    StoredWatch::read(transaction, id)?.map_or(Ok(None), |stored| stored.load_watch(transaction))
 }
 
 pub(super) fn has_watches(transaction: &StoreTransaction<'_>) -> Result<bool> {
@@ -334,25 +418,44 @@ pub(super) fn find_watch(
     request_id: &str,
     read: &Read,
 ) -> Result<Option<(u64, Watch)>> {
-    let mut found = None;
-    visit_unseen_watches(transaction, SelectorId::for_read(read), 0, Position::MAX, |transaction, id| {
-        found = read_watch(transaction, id)?.filter(|watch| watch.request_id == request_id).map(|watch| (id, watch));
-        Ok(found.is_none())
-    })?;
+    let (name, mut found) = (read.get_name().as_bytes(), None);
+    let covering = (0..=name.len()).rev().map(|length| SelectorId::for_prefix(&name[..length]));
+    let has_large_watch = transaction.find_first_document::<()>(CHUNK_PREFIX)?.is_some();
+    for selector in [SelectorId::for_read(read)].into_iter().chain(covering.take_while(|_| has_large_watch)) {
+        visit_unseen_watches(transaction, selector, 0, Position::MAX, |transaction, id| {
+            if let Some(stored) =
+                StoredWatch::read(transaction, id)?.filter(|stored| stored.watch.request_id == request_id)
+            {
+                let has_read = |watch: &Watch| {
+                    watch.reads.iter().any(|known| SelectorId::for_read(known) == SelectorId::for_read(read))
+                };
+                found = stored.load_watch(transaction)?.filter(has_read).map(|watch| (id, watch));
+            }
+            Ok(found.is_none())
+        })?;
+        if found.is_some() {
+            break;
+        }
+    }
     Ok(found)
 }
 
 pub(super) fn list_watches(transaction: &StoreTransaction<'_>) -> Result<Vec<(u64, Watch)>> {
-    let documents = transaction.list_documents::<Watch>(WATCH_PREFIX)?;
-    Ok(documents.into_iter().filter_map(|(name, watch)| Some((parse_document_id(&name)?, watch))).collect())
+    let mut watches = Vec::new();
+    for (name, stored) in transaction.list_documents::<StoredWatch>(WATCH_PREFIX)? {
+        watches.extend(parse_document_id(&name).zip(stored.load_watch(transaction)?));
+    }
+    Ok(watches)
 }
 
 /// Gives the watch `id` the `fork` of a restore that has lost its position.
 pub(super) fn move_watch(transaction: &StoreTransaction<'_>, id: u64, watch: Watch, fork: Position) -> Result<()> {
-    watch.iter_index_names(id).try_for_each(|name| transaction.delete_document(&name))?;
+    // The loaded filter has its selectors, so they must stay the same.
+    let is_chunked = StoredWatch::read(transaction, id)?.is_some_and(|stored| stored.chunks.is_some());
+    watch.delete(transaction, id)?;
     let kind = if watch.kind == WatchKind::Gated { WatchKind::Moved } else { watch.kind };
     let moved = Watch { position: watch.position.min(fork), kind, ..watch };
-    moved.write_documents(id, |name, bytes| transaction.write_document_bytes(name, bytes))
+    moved.store(transaction, id, is_chunked).map(drop)
 }
 
 fn find_oldest_watch(transaction: &StoreTransaction<'_>) -> Result<Option<(u64, LocalTime)>> {

@@ -1,5 +1,6 @@
 //! A device and the authority agree on which commits are contested.
 
+mod large_watches;
 mod retention;
 mod undetected_copies;
 

@@ -7,7 +7,7 @@ use homestate_core::{
     batch::{Operation, WriteHeader},
     knowledge::VersionVector,
     restore::Reuploads,
-    token::{Read, Selector},
+    token::{Read, ReadSet, Selector},
 };
 use rustc_hash::FxHashSet;
 
@@ -16,7 +16,7 @@ use crate::{
     Result, StoreTransaction,
     action::{
         own_actors::{AuthorStore, find_author_store, list_gate_actors},
-        watch_index::{SelectorId, Watch, read_watch, visit_unseen_watches},
+        watch_index::{SelectorFilter, Watch, read_watch, visit_unseen_watches},
     },
     store::catch_up_start::read_catch_up_start,
 };
@@ -73,6 +73,34 @@ impl Change {
     }
 }
 
+/// Finds the changes under the reads of a large watch, whose selectors in the index cover further keys.
+pub(super) struct ChangesByKey<'a> {
+    changes: &'a [Change],
+    /// Into `changes`, in order of key.
+    indexes: Vec<usize>,
+}
+
+impl<'a> ChangesByKey<'a> {
+    pub fn new(changes: &'a [Change]) -> Self {
+        let mut indexes = Vec::from_iter(0..changes.len());
+        indexes.sort_by_key(|index| &changes[*index].key);
+        Self { changes, indexes }
+    }
+
+    /// Returns them in their original order.
+    pub fn select_changes(&self, reads: &ReadSet) -> Vec<&'a Change> {
+        let mut selected = BTreeSet::new();
+        for read in reads.iter() {
+            let (name, is_prefix) = (read.get_name(), matches!(read.selector, Selector::Prefix(_)));
+            let start = self.indexes.partition_point(|index| self.changes[*index].key.as_str() < name);
+            selected.extend(self.indexes[start..].iter().copied().take_while(|index| {
+                self.changes[*index].key.strip_prefix(name).is_some_and(|suffix| is_prefix || suffix.is_empty())
+            }));
+        }
+        selected.into_iter().map(|index: usize| &self.changes[index]).collect()
+    }
+}
+
 impl Watches {
     /// Returns the other stores' unchecked writes that may fall under a watched read. With `includes_own`, the second
     /// list has this store's.
@@ -123,7 +151,8 @@ impl Watches {
         }
         if write_count != head.saturating_sub(after) {
             let is_new = |change: &&mut Change| change.position > Some(self.received_position);
-            mark_omitted_versions(transaction, changes.iter_mut().filter(is_new).collect(), self.received_position)?;
+            let new_changes = changes.iter_mut().filter(is_new).collect();
+            mark_omitted_versions(transaction, filter, new_changes, self.received_position)?;
         }
         Ok((changes, own_changes))
     }
@@ -132,6 +161,7 @@ impl Watches {
 /// Sets [`Change::omitted_operation`] in each change that supersedes a version that is not in the log and that no watch read.
 fn mark_omitted_versions(
     transaction: &mut StoreTransaction<'_>,
+    filter: &SelectorFilter,
     changes: Vec<&mut Change>,
     received_position: Position,
 ) -> Result<()> {
@@ -157,18 +187,23 @@ fn mark_omitted_versions(
         }
     })?;
     let (catch_up_start, known_versions) = read_catch_up_start(transaction)?;
-    let mut examined_ids = FxHashSet::default();
+    let (mut examined_ids, mut visited_selectors, mut exhausted_selectors) =
+        (FxHashSet::default(), FxHashSet::default(), FxHashSet::default());
     for change in changes {
         let has_omitted = |omitted: &FxHashSet<_>| change.header.supersedes.iter().any(|old| omitted.contains(old));
-        if has_omitted(&omitted) {
-            let selector = SelectorId::for_key(change.key.as_bytes());
+        // A large watch has the read of a key under a prefix. The second visit of a selector covers all its watches.
+        for selector in filter.iter_selectors(change.key.as_bytes()) {
+            if !has_omitted(&omitted) || exhausted_selectors.contains(&selector) {
+                continue;
+            }
+            let is_exhaustive = !visited_selectors.insert(selector) && exhausted_selectors.insert(selector);
             visit_unseen_watches(transaction, selector, 0, Position::MAX, |transaction, id| {
                 if examined_ids.insert(id)
                     && let Some(watch) = read_watch(transaction, id)?
                 {
                     watch.reads.iter().flat_map(get_read_versions).for_each(|version| _ = omitted.remove(version));
                 }
-                Ok(has_omitted(&omitted))
+                Ok(is_exhaustive || has_omitted(&omitted))
             })?;
         }
         if has_omitted(&omitted) {

@@ -35,3 +35,48 @@ are more reliable than the rates. The first pair ran one after the other, and th
 
 The target is not shown to hold: contention lowers the peak too, and by CPU time the shares after the change are 72% and
 86%. The shed dials are the likely remainder, but were not profiled.
+
+## A queue in order of arrival
+
+With those changes the last wave still completed at 74 to 80% of the peak, and its first devices waited longest. Profiles of the second and
+the last wave, scaled to equal time for the handshakes' cryptography, differed by 28 in 100:
+
+| Cause | Added |
+|---|---|
+| The households' tasks, Raft and sends. Shedding separates a household's devices, so they share fewer rounds | 10.5 |
+| 35,000 shed connections: accept, the `ClientHello`, and close | 5 |
+| Checkpoints and household files, which a wave of 5 s defers until it has ended | 4.5 |
+| The allocator | 4 |
+| The rest | 4 |
+
+The node shed devices for two reasons, and neither is needed. It had no descriptor for them, although each was about to get a connection slot. And a
+device left after 5 s without a byte.
+
+| Design | Verdict |
+|---|---|
+| The device states how long it has waited, and the node serves the oldest | Not built. No starvation, but as many retries |
+| The node tells a shed device when to return | Not built. One retry for each device, and a wrong estimate of the rate idles the node or overfills it |
+| **The device stays connected.** It borrows a free connection slot, and gets a byte every 4 s | Kept. No retry and no estimate |
+
+The bytes are the start of the `ServerHello`. Its first two bytes each go into a record of their own, which makes 15 bytes known in advance and
+keeps the stream valid TLS. That limits a wait to 60 s. A node that has granted nothing for 4 s sheds its waiters, and an authenticated connection can evict one.
+Relaying nodes and enrollments get no such bytes, so they count as urgent. Background handshakes get one grant in 64, and had none while a foreground one waited.
+
+`storm-waves.toml` on 8cec55eb and 68cabfaf, side by side on ten cores each of an otherwise idle 32-core AMD EPYC VM, with the cores rotated. A third cluster ran beside them.
+The runner lagged by at most 4.4 ms, and the checker had no finding. The second round lost 100 s to the VM's host.
+
+| | Before | After |
+|---|---|---|
+| Peak of the first three waves, per second | 683, 677, 781 | 682, 718, 779 |
+| Completed per second of 5,000 offered | 547, 502, 603 | 676, 636, 756 |
+| Share of the peak | 80, 74, 77% | 99, 89, 97% |
+| Server CPU per reconnect in that wave, ms | 5.10, 5.59, 4.78 | 4.41, 4.62, 3.95 |
+| Longest reconnect excess, s | 33, 34, 33 | 20, 21, 19 |
+| Failed dials and connections | 47,952, 51,692, 43,828 | 0, 0, 0 |
+| Online gate p99 in that wave, ms | 22, 34, 21 | 22, 23, 21 |
+
+`storm-overload.toml` has production devices, and its wave nearly fits the old queue. In one run each, 06cc3c67 completed 554 a second, or 99% of its peak, and
+88980977 451, or 84%. The second lost 24 s to the host, and the first 3 s.
+
+**Costs.** A device that arrives in an overload no longer has a chance to be served at once, so a session that is shorter than the queue fails until
+the queue shrinks. Not measured: a queue of over 60 s, an overload at the connection limit, and middleboxes that inspect TLS records.

@@ -107,3 +107,23 @@ So the tail follows a household's own rate. Meeting the limit takes a second rou
 | Nothing arrives for 20 s while an answer is due | The connection is closed and retried. |
 
 A name's addresses are raced 250 ms apart (RFC 8305). During a slow transfer a device stores its progress every 250 ms, and the cloud every 2 s.
+
+## What an idle device costs
+
+Servers had been seen to need a core for 17,000 idle foreground devices, or 118 µs for a heartbeat, and the target was a fifth. **That figure does not
+reproduce on one machine, and the cost there is not reduced.** The runs have 10,000 devices in 2,000 households on three one-core servers, without writes or actions: `storm-waves.toml` with
+only its online cohort. Each is 30 s, alternately, on a loaded 32-core Xeon VM.
+
+| | CPU ms a second, all servers | µs for a heartbeat |
+|---|---|---|
+| `foreground_share = 0` | 20, 23, 23 | |
+| `foreground_share = 1` | 95, 103, 97 | 15 |
+| The same, and a wakeup by the timer alone polls no socket and no authority | 89, 91, 93 | 14 |
+| A C loop that only sends 27 bytes on 10,000 sockets, 80 for each wakeup | | 8.2, 9.5, 9.1 |
+| That loop with 5 and with 400 for each wakeup, once | | 16.3 and 8.3 |
+
+The third row was not kept: it gains a tenth, for a second way through a household's task. 2,500 production devices had the same profile.
+
+**What stands in the way** is the packet. `send` is 59% of the profile, so a fifth of 15 µs is below the kernel's cost. Fewer packets would break the
+promised detection in 4 s, since a device learns of a silent link only by a missing packet. The 118 µs were probably measured across machines whose
+network is a tunnel on the servers' own cores. That was not checked.

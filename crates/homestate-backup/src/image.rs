@@ -168,7 +168,7 @@ fn load_entries(
     })
 }
 
-fn filter_records(
+pub(crate) fn filter_records(
     records: Vec<Record>,
     mut after: Position,
     is_selected: impl Fn(Position) -> bool,

@@ -4,11 +4,19 @@ use std::{collections::HashMap, time::Instant};
 
 use bytes::Bytes;
 use futures::lock::Mutex;
-use homestate_core::{Cursor, HouseholdId, Position, erasure, view::ItemView};
+use homestate_core::{
+    Cursor, HouseholdId, Position,
+    encoding::{decode_positions, encode_positions},
+    erasure,
+    log::{LogSource, list_retained_positions},
+    view::ItemView,
+};
 use homestate_storage::{ArchiveSession, HouseholdHandle, RestoreStep, Storage};
+use roaring::RoaringTreemap;
 
 use crate::{
     BackupError, LedShard, ReplayOptions, Repository, Result,
+    image::filter_records,
     manifest::{Chunk, HouseholdBackup},
     packs::PackWriter,
     replay::replay_household,
@@ -34,9 +42,27 @@ pub(crate) struct Uploader<'a, T> {
     pub erased_households: Vec<HouseholdId>,
 }
 
+/// Selects the writes that a compaction at `head` would keep.
+struct WriteFilter {
+    head: Position,
+    retained_positions: RoaringTreemap,
+}
+
+impl WriteFilter {
+    fn load(household: &HouseholdHandle) -> Result<Self> {
+        let mut log = household.lock_for_query()?;
+        Ok(Self { head: log.get_head()?.position, retained_positions: list_retained_positions(&mut log)? })
+    }
+
+    fn is_selected(&self, position: Position) -> bool {
+        position > self.head || self.retained_positions.contains(position)
+    }
+}
+
 /// The result of one [`read_chunk`].
 struct ChunkRead {
     reader: IncrementReader,
+    filter: Option<WriteFilter>,
     /// The start and the document of the records, unless there are none.
     records: Option<(Position, Bytes)>,
     /// If they reach the head: that, the document of the household's state there, and the time of the read.
@@ -106,11 +132,10 @@ impl<T: LedShard> Uploader<'_, T> {
         let (horizon, has_erased, mut read) = run_blocking(move || {
             let horizon = read_horizon(&handle)?;
             let has_erased = has_erased_since(&handle, horizon, previous_head)?;
-            if has_erased {
-                handle.compact_erased_writes()?;
-            }
             let reader = start_reader(&handle, previous_head.filter(|_| may_extend && !has_erased))?;
-            Ok((horizon, has_erased, read_chunk(&handle, reader)?))
+            // The replica may lack the space to compact the erased writes.
+            let filter = (horizon > 0 && reader.start == 0).then(|| WriteFilter::load(&handle)).transpose()?;
+            Ok((horizon, has_erased, read_chunk(&handle, reader, filter)?))
         })
         .await?;
         self.erased_households.extend(has_erased.then_some(id));
@@ -130,7 +155,7 @@ impl<T: LedShard> Uploader<'_, T> {
                 return Ok((HouseholdBackup { id, head, chunks, state: Some(state) }, read_at));
             }
             let (handle, reader) = (household.clone(), read.reader);
-            read = run_blocking(move || read_chunk(&handle, reader)).await?;
+            read = run_blocking(move || read_chunk(&handle, reader, read.filter)).await?;
         }
     }
 
@@ -193,16 +218,30 @@ fn start_reader(household: &HouseholdHandle, previous_head: Option<Cursor>) -> R
     Ok(IncrementReader::new(if is_continued { head.position } else { 0 }, true))
 }
 
-fn read_chunk(household: &HouseholdHandle, mut reader: IncrementReader) -> Result<ChunkRead> {
+fn read_chunk(
+    household: &HouseholdHandle,
+    mut reader: IncrementReader,
+    filter: Option<WriteFilter>,
+) -> Result<ChunkRead> {
     let (after, mut chunk, mut byte_count, mut end) = (reader.position, Vec::new(), 0, None);
     while byte_count < CHUNK_BYTES && end.is_none() {
         let (mut log, read_at) = (household.lock_for_query()?, Instant::now());
-        let (records, increment_end) = reader.read_records(&mut log)?;
+        let (mut records, mut increment_end) = reader.read_records(&mut log)?;
+        drop(log);
+        if let Some(filter) = &filter {
+            records = filter_records(records, after, |position| filter.is_selected(position))?;
+            // A later write in a restore hold can make the log retain one that was omitted.
+            if let Some(IncrementEnd::Compacted(state)) = &mut increment_end {
+                let mut positions = decode_positions(&state.live_positions)?;
+                positions = positions.into_iter().filter(|position| filter.is_selected(*position)).collect();
+                state.live_positions = encode_positions(&positions);
+            }
+        }
         byte_count += count_bytes(&records);
         chunk.extend(records);
         if let Some(IncrementEnd::Compacted(state)) = increment_end {
             end = Some((state.epochs.get_cursor(reader.position), encode_object(&state), read_at));
         }
     }
-    Ok(ChunkRead { reader, records: (!chunk.is_empty()).then(|| (after, encode_object(&chunk))), end })
+    Ok(ChunkRead { reader, filter, records: (!chunk.is_empty()).then(|| (after, encode_object(&chunk))), end })
 }

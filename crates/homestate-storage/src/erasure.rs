@@ -9,8 +9,7 @@ use homestate_core::{HouseholdId, erasure, scope::ScopeId};
 use roaring::RoaringTreemap;
 
 use crate::{
-    HouseholdHandle, Storage, StorageError, StoredEvent, format::frame::Frame, is_event_segment, maintenance::Job,
-    storage::Node,
+    Storage, StorageError, StoredEvent, format::frame::Frame, is_event_segment, maintenance::Job, storage::Node,
 };
 
 pub(crate) const DUE_TIME_S: u64 = 0;
@@ -23,19 +22,6 @@ pub(crate) fn may_raise_horizon(frame: &Frame) -> bool {
 impl Node {
     pub(crate) fn record_erasure(&self, shard: u32) {
         self.erased_shards.lock().insert(shard);
-    }
-}
-
-impl HouseholdHandle {
-    /// Compacts the log now if an erasure has left writes in it, so that no later read returns them.
-    pub fn compact_erased_writes(&self) -> homestate_core::Result<()> {
-        if self.household.state.lock().iter_unwritten().any(may_raise_horizon) {
-            self.node.flush()?;
-        }
-        if self.household.state.lock().is_erase_requested() {
-            self.node.maintain_household(&self.household, Job::Erase)?;
-        }
-        Ok(())
     }
 }
 

@@ -1,13 +1,24 @@
 //! Backups: increments, pruning, ownership and damage.
 
-use std::{fs, path::Path, sync::atomic::Ordering::Relaxed};
+use std::{
+    fs,
+    path::Path,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
+use homestate_authority::{Authority, Round};
 use homestate_backup::*;
 use homestate_core::{
+    EpochId, Principal, Role,
     contract::ActionState,
+    erasure,
     log::{HouseholdLog, LogSource},
+    membership,
+    request::Request,
+    wire::Message,
 };
-use homestate_storage::{RestoreEntry, RestoreStep, ShardPhase};
+use homestate_fs::MemoryFileSystem;
+use homestate_storage::{RestoreEntry, RestoreStep, ShardPhase, Storage, StorageOptions};
 use tempfile::TempDir;
 
 use crate::{node::*, support::*};
@@ -281,4 +292,40 @@ fn an_invalid_location_is_refused() {
     {
         assert!(matches!(Repository::open(location, []), Err(BackupError::InvalidLocation { .. })), "{location}");
     }
+}
+
+#[tokio::test]
+async fn a_backup_omits_erased_values_that_the_replica_has_no_space_to_compact() {
+    let (directory, disk) = (TempDir::new().unwrap(), MemoryFileSystem::default());
+    let mut node = Node::new(&open_directory(&directory));
+    let options = StorageOptions { file_system: Arc::new(disk.clone()), ..build_manual_options() };
+    node.storage = Storage::open("/storage", options).unwrap();
+    node.storage.advance(SHARD, 1);
+    let (name, time_zone) = ("name".to_owned(), "UTC".to_owned());
+    let creation = membership::Request::CreateHousehold { name, external_id: None, time_zone, setup: vec![] };
+    node.submit_request(Request::Membership(creation));
+    let build_value = |number| generate_bytes(number, 10_000);
+    let writes = Vec::from_iter((0..100).map(|number| Write::put(format!("a/{number}/"), build_value(number))));
+    let append = build_append(&mut node.expected, 1, &[writes]);
+    node.apply_append(append);
+    node.compact_household();
+    node.back_up().await;
+    node.storage.checkpoint().unwrap();
+    disk.set_capacity(disk.count_used_bytes() + 500_000);
+
+    let mut authority = Authority::new(EpochId(7));
+    let request = Request::Erasure(erasure::Request::Erase { id: 1, prefix: "a/7/".to_owned() });
+    authority.open_session(1, Principal::for_cloud(Role::Owner));
+    authority.receive(1, Message::Request { id: 1, request });
+    while let Some(Round::Append(append)) = authority.prepare_round(&mut node.expected, 0).unwrap() {
+        assert!(node.expected.apply(&append).unwrap());
+        assert!(node.storage.apply(SHARD, node.get_next_index(), HOUSEHOLD, append).unwrap());
+        authority.finish_round(&mut node.expected).unwrap();
+    }
+    node.back_up().await;
+    node.prune_backups(1).await;
+    let contents = Vec::from_iter(list_files(directory.path()).iter().map(|path| fs::read(path).unwrap()));
+    let has_value = |value: Vec<u8>| contents.iter().any(|bytes| bytes.windows(32).any(|part| part == &value[..32]));
+    assert_eq!([7, 8].map(build_value).map(has_value), [false, true]);
+    Node::new(&node.repository).restore(&node.expected).await;
 }

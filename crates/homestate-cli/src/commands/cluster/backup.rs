@@ -146,7 +146,10 @@ async fn run_backup(args: &BackupArgs, full: bool, move_archive: bool) -> Result
     let back_up_shard = async |shard| {
         let client = if stalled_shards.contains(&shard) { &single_attempt_client } else { &client };
         match run_step(client, &format!("/v1/admin/shards/{shard}/backup"), &plan).await {
-            Err(AdminError::Refused { status: 503, .. } | AdminError::Unreachable { .. }) => Ok(Default::default()),
+            Err(error) if error.is_transient() => {
+                eprintln!("warning: the backup of shard {shard} failed: {error}");
+                Ok(Default::default())
+            }
             result => result,
         }
     };

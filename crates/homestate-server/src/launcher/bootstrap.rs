@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep};
 
 use super::ClusterDirectory;
 use crate::{
-    admin::{AdminClient, AdminError, Done, Method},
+    admin::{AdminClient, Done, Method},
     bootstrap::get_marker_path,
     credentials::AUTHORITY_FILE,
 };
@@ -26,6 +26,7 @@ impl ClusterDirectory {
         loop {
             let status = client.get_cluster_status().await?;
             let obstacle = if status.is_unformed() {
+                self.check_initial_nodes()?;
                 has_sent = true;
                 let result = self.send_bootstrap(&client, precedes_restore).await;
                 result.err().unwrap_or_else(|| anyhow!("the nodes do not reach each other"))
@@ -40,6 +41,19 @@ impl ClusterDirectory {
                 return Err(obstacle.context(format!("no cluster serves after {FORMATION_TIMEOUT:?}")));
             }
             sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Empty nodes form a cluster only with all initial nodes, and a removed one must get no token and no data.
+    fn check_initial_nodes(&self) -> Result<()> {
+        let is_member = |id| self.get_nodes().iter().any(|node| node.id == id) && !self.is_node_revoked(id);
+        match self.manifest.bootstrap.initial_nodes.iter().find(|node| !is_member(node.id)) {
+            None => Ok(()),
+            Some(node) => Err(anyhow!(
+                "initial node {} was removed, so the empty nodes cannot form a cluster; create the nodes again with \
+                 `cluster init --from`, which may name the same hosts",
+                node.id
+            )),
         }
     }
 
@@ -61,13 +75,11 @@ impl ClusterDirectory {
         !self.manifest.bootstrap.revoked_nodes.is_empty()
     }
 
-    /// Posts to `path` on each initial node that is still a member, once.
+    /// Posts to `path` on each initial node once.
     async fn call_initial_nodes(&self, client: &AdminClient, path: &str) -> Result<()> {
         let calls = self.manifest.bootstrap.initial_nodes.iter().map(async |node| {
-            match client.call_node::<Done>(node.id, Method::POST, path, &()).await {
-                Ok(_) | Err(AdminError::UnknownNode(_)) => Ok(()),
-                Err(error) => Err(error).with_context(|| format!("node {} has not accepted the request", node.id)),
-            }
+            let result = client.call_node::<Done>(node.id, Method::POST, path, &()).await;
+            result.map(drop).with_context(|| format!("node {} has not accepted the request", node.id))
         });
         join_all(calls).await.into_iter().collect()
     }

@@ -169,8 +169,15 @@ impl ClusterDirectory {
         let (configuration, status) = (client.get_configuration().await?, client.get_cluster_status().await?);
         let apis = if replaces_service_token { &[Api::Admin][..] } else { &[Api::Admin, Api::Service] };
         let members: Vec<_> = status.nodes.iter().filter(|node| !node.revoked).collect();
-        let remedy = "if this directory is current, create the nodes again with `cluster init --from`";
-        self.check_each_node(&client, &status, is_whole_cluster, apis).await.context(remedy)?;
+        self.check_each_node(&client, &status, is_whole_cluster, apis).await.map_err(|error| {
+            // The remedy replaces every node.
+            match is_whole_cluster && !error.downcast_ref().is_some_and(AdminError::is_transient) {
+                true => {
+                    error.context("if this directory is current, create the nodes again with `cluster init --from`")
+                }
+                false => error,
+            }
+        })?;
         self.check_secrets(&configuration, is_whole_cluster, apis)?;
         // The cluster map overrides the files of the nodes that could not be checked.
         if is_whole_cluster && configuration.nodes.len() > members.iter().filter(|node| node.up).count() {
@@ -212,7 +219,15 @@ impl ClusterDirectory {
                     self.get_nodes().iter().filter(|listed| listed.id == node.id).map(|listed| &listed.http_address);
                 let addresses =
                     [&node.http_address].into_iter().chain(listed).map(|address| (node.id, address.clone()));
-                let own = client.with_nodes(addresses.collect()).get_configuration().await;
+                let own = match client.with_nodes(addresses.collect()).get_configuration().await {
+                    Err(error) if error.is_transient() && is_whole_cluster => {
+                        return Err(error)
+                            .context(format!("node {} cannot be checked; make it reachable, or stop it", node.id));
+                    }
+                    // As for a node that is down.
+                    Err(error) if error.is_transient() => return Ok(()),
+                    own => own,
+                };
                 let result = own.map_err(Into::into).and_then(|own| self.check_secrets(&own, is_whole_cluster, apis));
                 result.with_context(|| format!("node {} may have replaced credentials", node.id))
             })
@@ -284,4 +299,23 @@ impl ClusterDirectory {
 pub(super) async fn send_revocation(client: &AdminClient, node: crate::NodeId, force: bool) -> Result<Done> {
     let path = format!("/v1/admin/cluster/nodes/{node}/revoke");
     Ok(client.exclude_node(node).call(Method::POST, &path, &RevokeNode { force }).await?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{admin::NodeSummary, launcher::ClusterOptions};
+
+    #[tokio::test]
+    async fn unreachable_node_is_not_taken_for_one_with_replaced_credentials() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = ClusterDirectory::create(root.path(), ClusterOptions::for_loopback(1, None).unwrap()).unwrap();
+        let client = directory.build_admin_client().unwrap().with_retry_timeout(std::time::Duration::ZERO);
+        let http_address = directory.get_nodes()[0].http_address.clone();
+        let nodes = vec![NodeSummary { id: 1, up: true, http_address, ..Default::default() }];
+        let status = ClusterStatus { nodes, ..Default::default() };
+        directory.check_each_node(&client, &status, false, &[Api::Admin]).await.unwrap();
+        let error = directory.check_each_node(&client, &status, true, &[Api::Admin]).await.unwrap_err();
+        assert!(error.to_string().contains("cannot be checked"), "{error:#}");
+    }
 }

@@ -140,3 +140,26 @@ async fn restore_replaces_an_empty_namesake_and_fails_at_one_with_writes() {
         assert_eq!(get_rule(&cluster, household).await, if has_write { "namesake" } else { "archived" });
     }
 }
+
+#[tokio::test]
+async fn restore_after_the_removal_of_an_initial_node_needs_a_successor() {
+    let nodes = ClusterOptions::for_loopback(4, None).unwrap().nodes;
+    let mut cluster = Cluster::start_with(|options| (options.nodes, options.shard_count) = (nodes, Some(1))).await;
+    let (household, location) = (cluster.create_household().await, Location::create());
+    put_rule(&cluster, 1, household, "value").await;
+    location.back_up(&cluster).await;
+    expect_success("cluster drain-node --node 4", cluster.get_path()).await;
+    expect_success("cluster remove-node --node 4 --wait 80", cluster.get_path()).await;
+    cluster.processes.kill_node(4).unwrap();
+    reload_directory(&mut cluster);
+    restart_with_empty_disks(&mut cluster);
+    let restore = format!("cluster restore {}", location.option);
+    for command in [&restore, "cluster bootstrap"] {
+        expect_refusal(command, cluster.get_path(), "initial node 4 was removed").await;
+    }
+    assert!(cluster.admin.get_cluster_status().await.unwrap().is_unformed());
+
+    let successor = cluster.start_successor().await;
+    expect_success(&restore, successor.get_path()).await;
+    assert_eq!(get_rule(&successor, household).await, "value");
+}

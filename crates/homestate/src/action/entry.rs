@@ -8,7 +8,7 @@ use std::{
 use homestate_core::{
     DeviceId, Version,
     contract::{
-        ActionId, ActionRecord, ActionState, ActionStatus, Submission, get_kind_policy, get_record,
+        ActionId, ActionRecord, ActionState, ActionStatus, Executor, Submission, get_kind_policy, get_record,
         has_reported_writes, is_same_content,
     },
     escrow::HolderId,
@@ -69,6 +69,12 @@ pub(super) struct Progress {
     /// Only an unsent or a sent action has one.
     #[serde(deserialize_with = "deserialize_last_field")]
     pub restriction: Option<SendRestriction>,
+    /// The action was sent and may have a webhook, and an answer has proved that no gate has stored any of its requests.
+    #[serde(deserialize_with = "deserialize_last_field")]
+    pub is_unstored: bool,
+    /// A restored store took the submission before its first sync.
+    #[serde(deserialize_with = "deserialize_last_field")]
+    pub follows_restore: bool,
 }
 
 /// Why an action may still be refused without the gate, so that no request may commit it yet.
@@ -110,10 +116,10 @@ struct Content {
 }
 
 /// The document may end before the field.
-pub(super) fn deserialize_last_field<'de, D: serde::Deserializer<'de>, T: Deserialize<'de>>(
+pub(super) fn deserialize_last_field<'de, D: serde::Deserializer<'de>, T: Deserialize<'de> + Default>(
     deserializer: D,
-) -> Result<Option<T>, D::Error> {
-    Ok(Option::deserialize(deserializer).unwrap_or_default())
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(deserializer).unwrap_or_default())
 }
 
 /// Its large fields are boxed, because each step passes over every entry, and moves those behind one that has ended.
@@ -216,6 +222,8 @@ impl Entry {
             expiry_ms: 0,
             senders: None,
             restriction: None,
+            is_unstored: false,
+            follows_restore: false,
         };
         transaction.write_document(&progress.build_document_name(id), &progress)?;
         Self::new(id, submission, progress).map(Some)
@@ -230,7 +238,7 @@ impl Entry {
             submission: submission.into(),
             has_default_executor: false,
             submitter: None,
-            first_session: (!matches!(progress.phase, Phase::Unsent(_))).then(Weak::new),
+            first_session: progress.may_be_at_gate().then(Weak::new),
             progress: progress.into(),
             encoded_bytes,
             revision: 0,
@@ -325,8 +333,11 @@ impl Entry {
 
     /// Records that the process `nonce` sends a request for the action. Returns whether it is the first.
     pub fn record_send(&mut self, transaction: &StoreTransaction<'_>, nonce: u64) -> Result<bool> {
-        let mut progress =
-            Progress { phase: self.progress.phase.clone().apply(Event::Send), ..(*self.progress).clone() };
+        let mut progress = Progress {
+            phase: self.progress.phase.clone().apply(Event::Send),
+            is_unstored: false,
+            ..(*self.progress).clone()
+        };
         if let Some(senders) = progress.senders.as_mut().filter(|senders| !senders.contains(&nonce)) {
             senders.insert(0, nonce);
             senders.truncate(MAX_SENDERS);
@@ -342,27 +353,32 @@ impl Entry {
         is_first
     }
 
-    /// Records that the cloud has evaluated no request of `session`.
-    pub fn record_refused_session(&mut self, session: &Arc<()>) {
-        self.first_session.take_if(|first| first.as_ptr() == Arc::as_ptr(session));
+    /// Records that the gate has stored nothing for the requests of `session`, of which none is in flight.
+    pub fn record_unstored_requests(&mut self, transaction: &StoreTransaction<'_>, session: &Arc<()>) -> Result<()> {
+        let is_first = self.first_session.take_if(|first| first.as_ptr() == Arc::as_ptr(session)).is_some();
+        // The actions of a group share one `Attempt`.
+        if is_first && (self.submission.executor == Executor::Cloud || self.get_held_group_id().is_some()) {
+            self.save(transaction, Progress { is_unstored: true, ..(*self.progress).clone() })?;
+        }
+        Ok(())
     }
 
     /// Records that another instance of the store may have sent the action and started its effect. `original` is
     /// [`super::holder::Holder::original_id`].
     pub fn record_restore(&mut self, transaction: &StoreTransaction<'_>, original: Option<HolderId>) -> Result<()> {
         self.first_session = Some(Weak::new());
-        let original = original.filter(|_| matches!(self.progress.phase, Phase::Unsent(_)));
+        let original = original.filter(|_| !self.progress.may_be_at_gate());
         let restriction =
             self.progress.restriction.or(original.map(|original| SendRestriction::Inherited { original }));
         let phase = self.progress.phase.clone().apply(Event::Send);
-        self.save(transaction, Progress { phase, senders: None, restriction, ..*self.progress })
+        self.save(transaction, Progress { phase, senders: None, restriction, is_unstored: false, ..*self.progress })
     }
 
     /// Records that the gate holds the action, so that no store can cancel it offline any more.
     pub fn record_gate_hold(&mut self, transaction: &StoreTransaction<'_>) -> Result<()> {
         let restriction = self.progress.restriction.filter(|restriction| *restriction == SendRestriction::Unreleased);
         let phase = self.progress.phase.clone().apply(Event::Send);
-        self.save(transaction, Progress { phase, restriction, ..(*self.progress).clone() })
+        self.save(transaction, Progress { phase, restriction, is_unstored: false, ..(*self.progress).clone() })
     }
 
     pub fn set_restriction(
@@ -380,6 +396,7 @@ impl Entry {
 
     pub fn save(&mut self, transaction: &StoreTransaction<'_>, mut progress: Progress) -> Result<()> {
         progress.restriction.take_if(|_| !matches!(progress.phase, Phase::Unsent(_) | Phase::Sent(_)));
+        progress.is_unstored &= matches!(progress.phase, Phase::Sent(_));
         if progress.phase.is_held() != self.is_held() {
             transaction.delete_document(&self.progress.build_document_name(self.id))?;
         }
@@ -440,6 +457,10 @@ impl Entry {
 }
 
 impl Progress {
+    fn may_be_at_gate(&self) -> bool {
+        !matches!(self.phase, Phase::Unsent(_)) && !self.is_unstored
+    }
+
     pub fn build_document_name(&self, id: u64) -> String {
         build_document_name(if self.phase.is_held() { HELD_PREFIX } else { DECIDED_PREFIX }, id)
     }

@@ -169,7 +169,20 @@ fn advance_entry(step: &mut Step<'_, '_>, entry: &mut Entry, is_removed: bool) -
 }
 
 fn advance_held_entry(step: &mut Step<'_, '_>, entry: &mut Entry, is_removed: bool) -> Result<bool> {
-    let stored = contract::get_record_or_hold(step.transaction, &entry.get_action_id(step.principal.device))?;
+    let id = entry.get_action_id(step.principal.device);
+    let stored = contract::get_record_or_hold(step.transaction, &id)?;
+    // The store was restored to a state before this commit, and the guard no longer listed it.
+    if stored.is_none()
+        && entry.is_held()
+        && contract::may_have_lost_commits(step.transaction)?
+        && contract::has_lost_fingerprint(step.transaction, id.device, Fingerprint::new(&entry.submission))?
+    {
+        step.output.needs_session |=
+            contract::GuardedSpends::record_resubmission(step.transaction, id.device, &entry.submission)?;
+        let status = super::lost_cancellations::read_lost_status(step, &id, &entry.submission.kind)?;
+        step.output.statuses.push(status);
+        return Ok(true);
+    }
     let cause = match (&entry.progress.phase, stored.map(|record| record.decision)) {
         (Phase::Unsent(_), None) if is_removed => {
             return refuse_unsent_entry(step, entry, contract::build_removal_cause());

@@ -592,6 +592,8 @@ fn insert_entry<'a>(
         not_before_ms: step.holder.document.clock_reading.map(|reading| reading.cloud_ms),
         expiry_ms,
         restriction: None,
+        is_unstored: false,
+        follows_restore: step.holder.is_restored,
         senders: Some(is_sent_next.then_some(step.process.nonce).into_iter().collect()),
     };
     let id = entries.last().map_or(0, |entry| entry.id + 1);

@@ -56,6 +56,8 @@ impl From<ProgressV1> for Progress {
             expiry_ms: old.expiry_ms,
             senders,
             restriction: None,
+            is_unstored: false,
+            follows_restore: false,
         }
     }
 }

@@ -79,6 +79,11 @@ fn build_timer(request_id: impl ToString) -> Action {
     Action { executor: Executor::Device, ..Action::new(request_id.to_string(), "timer") }
 }
 
+fn assert_lost_commit(status: &homestate::action::ActionStatus) {
+    assert_committed(status);
+    assert_eq!(status.outcome, Some(Outcome::Unknown));
+}
+
 #[test]
 fn lost_commit_does_not_run_again_however_many_followed_it() {
     let mut world = World::create();
@@ -95,12 +100,17 @@ fn lost_commit_does_not_run_again_however_many_followed_it() {
     assert_held(&world.submit(WATCH, build_timer(2)), Reason::StoreRestored);
     assert_held(&world.submit(WATCH, build_timer(600)), Reason::StoreRestored);
     world.sync(WATCH);
-    assert_refused(&world.get_status(WATCH, "2"), Reason::Duplicate);
+    assert_lost_commit(&world.get_status(WATCH, "2"));
     assert_eq!(world.get_status(WATCH, "600").outcome, Some(Outcome::Succeeded));
 
     world.set_policy(r#"{"kinds": {"timer": {"consistency": "gated"}}}"#);
     world.reopen_device(WATCH, Some(&backup));
-    assert_refused(&world.submit_and_sync(WATCH, build_timer(3)), Reason::Duplicate);
+    assert_held(&world.submit(WATCH, build_timer(4)), Reason::StoreRestored);
+    world.get_store(WATCH).cancel_action("4").unwrap();
+    assert_lost_commit(&world.submit_and_sync(WATCH, build_timer(3)));
+    world.restart_device(WATCH);
+    world.sync(WATCH);
+    (2..=4).for_each(|index| assert_lost_commit(&world.submit(WATCH, build_timer(index))));
     assert_eq!(world.effects.len(), 1200);
 }
 

@@ -24,7 +24,11 @@ use homestate_core::{
 };
 use tokio::sync::watch;
 
-use self::{late_permits::LatePermits, repetitions::FullAnswer, requests::BacklogWindow};
+use self::{
+    late_permits::LatePermits,
+    repetitions::FullAnswer,
+    requests::{BacklogWindow, is_in_request_of},
+};
 use super::{
     coordinator::Step,
     entry::Entry,
@@ -392,7 +396,9 @@ impl ActionSession {
             }
         }
         if self.is_refused {
-            entries.iter_mut().for_each(|entry| entry.record_refused_session(&self.identity));
+            entries
+                .iter_mut()
+                .try_for_each(|entry| entry.record_unstored_requests(step.transaction, &self.identity))?;
         }
         if self.is_removed {
             step.holder.document.is_removed = true;
@@ -538,6 +544,14 @@ impl ActionSession {
                 // The replica shows neither the end of a recall nor the gate's time.
                 let is_timed = cause.reason == Reason::EscrowRecall || cause == contract::build_full_schedules_cause();
                 set_hold_cause(step, entry, cause)?;
+                // Otherwise a later session's webhook would count as one that a lost log may have sent.
+                if entry.get_held_group_id().is_none() {
+                    entry.record_unstored_requests(step.transaction, &self.identity)?;
+                } else if !request.is_cancellation {
+                    for member in entries.iter_mut().filter(|member| is_in_request_of(member, &request_id)) {
+                        member.record_unstored_requests(step.transaction, &self.identity)?;
+                    }
+                }
                 if !is_timed {
                     return Ok(());
                 }

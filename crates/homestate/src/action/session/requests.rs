@@ -171,6 +171,10 @@ impl ActionSession {
                 if free_count == 0 || (!is_live && !self.backlog_window.check_room(byte_count)) {
                     break;
                 }
+                // The download shows whether the action has a lost commit, which the gate would refuse to repeat.
+                if step.holder.is_restored && entry.progress.follows_restore && entry.is_held() {
+                    continue;
+                }
                 if is_refusable_by_original(step, entry)? {
                     // The download shows whether the original has sent it.
                     if step.holder.is_restored {
@@ -366,7 +370,7 @@ impl ActionSession {
 }
 
 /// Reports whether the request of the action `sent_id` is that of `entry`, or submits the group of `entry`.
-fn is_in_request_of(entry: &Entry, sent_id: &str) -> bool {
+pub(super) fn is_in_request_of(entry: &Entry, sent_id: &str) -> bool {
     entry.submission.request_id == sent_id
         || (entry.is_held() && entry.submission.get_group().is_some_and(|group| group.contains(sent_id)))
 }

@@ -95,6 +95,57 @@ fn webhook_that_first_leaves_its_device_after_the_restore_is_sent() {
     assert_eq!(start_webhook(&mut world, "resent", get_device_id(LAPTOP)), SENT);
 }
 
+/// Returns a held household whose gate has had no slot for the laptop's webhooks `single`, `flight` and `hotel`.
+fn create_world_with_full_gate() -> World {
+    let (mut world, backup) = create_world();
+    for index in 0..contract::MAX_HELD_ACTIONS {
+        world.submit(LAPTOP, Action { executor: Executor::None, ..build_webhook(&index.to_string()) });
+    }
+    world.submit(LAPTOP, build_webhook("single"));
+    let group = ActionGroup { group_id: "trip".to_owned(), actions: ["flight", "hotel"].map(build_webhook).into() };
+    world.get_store(LAPTOP).submit_group(group).unwrap();
+    world.restore_snapshot(backup);
+    world.sync(LAPTOP);
+    let id = ActionId::new("single", get_device_id(LAPTOP));
+    assert_eq!(contract::get_record_or_hold(&mut world.log, &id).unwrap(), None);
+    world
+}
+
+#[test]
+fn webhook_that_a_full_gate_has_not_stored_is_sent() {
+    for needs_restart in [false, true] {
+        let mut world = create_world_with_full_gate();
+        if needs_restart {
+            world.restart_device(LAPTOP);
+        }
+        (0..2).for_each(|_| world.sync_all());
+        for request_id in ["single", "flight"] {
+            assert_eq!(start_webhook(&mut world, request_id, get_device_id(LAPTOP)), SENT, "{request_id}");
+        }
+    }
+}
+
+#[test]
+fn webhook_whose_reply_was_lost_after_that_of_a_full_gate_is_unknown() {
+    let (mut world, laptop) = (create_world_with_full_gate(), get_device_id(LAPTOP));
+    [PHONE, WATCH].into_iter().for_each(|index| world.sync(index));
+    let backup = world.log.clone();
+    world.open_link(LAPTOP);
+    for _ in 0..100 {
+        if contract::get_action_status(&mut world.log, "single", laptop).is_err() {
+            let messages = world.take_cloud_messages(LAPTOP);
+            world.step_device(LAPTOP, messages);
+            world.run_rounds();
+        }
+    }
+    world.disconnect(LAPTOP);
+    assert_eq!(start_webhook(&mut world, "single", laptop), SENT);
+    world.restore_snapshot(backup);
+    world.restart_device(LAPTOP);
+    (0..2).for_each(|_| world.sync_all());
+    assert_eq!(start_webhook(&mut world, "single", laptop), UNKNOWN);
+}
+
 #[test]
 fn webhooks_of_a_group_whose_reply_was_lost_are_unknown() {
     let ((mut world, backup), laptop) = (create_world(), get_device_id(LAPTOP));

@@ -8,7 +8,7 @@ use std::{
     io::{self, ErrorKind, Read, Seek, SeekFrom, Write},
     ops::Range,
     path::Path,
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use bytes::Bytes;
@@ -95,13 +95,21 @@ pub(crate) fn write_file(location: &Path, name: &str, bytes: &[u8], may_replace:
     result.and_then(|()| sync_parent(&path))
 }
 
-/// Deletes the staging files under `directory` that killed processes have left. It skips what it cannot read or delete.
-pub(crate) fn delete_staging_files(directory: &Path) {
+/// Deletes the staging files that killed processes have left: those of [`MAX_STAGING_AGE`], and those that precede the
+/// object `reference`, by the file system's own clock. A write that has stalled since then fails, and is repeated.
+pub(crate) fn delete_staging_files(location: &Path, reference: Option<&str>) {
+    let reference_time = reference.and_then(|name| fs::metadata(location.join(name)).ok()?.modified().ok());
+    let cutoff_time = reference_time.unwrap_or(SystemTime::UNIX_EPOCH).max(SystemTime::now() - MAX_STAGING_AGE);
+    delete_staging_files_before(&location.join(ROOT), cutoff_time);
+}
+
+/// It skips what it cannot read or delete.
+fn delete_staging_files_before(directory: &Path, cutoff_time: SystemTime) {
     for entry in fs::read_dir(directory).into_iter().flatten().flatten() {
-        let is_old = || entry.metadata().ok()?.modified().ok()?.elapsed().ok().map(|age| age > MAX_STAGING_AGE);
+        let is_old = || entry.metadata().and_then(|metadata| metadata.modified()).is_ok_and(|time| time < cutoff_time);
         if entry.file_type().is_ok_and(|file_type| file_type.is_dir()) {
-            delete_staging_files(&entry.path());
-        } else if entry.file_name().to_str().is_some_and(is_staging_name) && is_old() == Some(true) {
+            delete_staging_files_before(&entry.path(), cutoff_time);
+        } else if entry.file_name().to_str().is_some_and(is_staging_name) && is_old() {
             let _ = fs::remove_file(entry.path());
         }
     }

@@ -68,6 +68,11 @@ pub enum BackupError {
     Core(#[from] homestate_core::Error),
     #[error("cannot use a temporary file: {0}")]
     Spool(#[from] std::io::Error),
+    #[error(
+        "the replicas of shard {shard} lack {resource} for the restore, beside their reserve; make room, and repeat the \
+         command"
+    )]
+    NoSpace { shard: u32, resource: &'static str },
     /// Repeating the step, on the shard's current leader, continues it.
     #[error("the step for shard {shard} was interrupted: {cause}")]
     Interrupted { shard: u32, cause: String },
@@ -84,6 +89,11 @@ pub enum BackupError {
 }
 
 impl BackupError {
+    /// Reports whether the runtime's shutdown has ended the operation.
+    pub fn is_cancelled(&self) -> bool {
+        matches!(self, Self::ObjectStore(object_store::Error::JoinError { source }) if source.is_cancelled())
+    }
+
     pub(crate) fn build_interrupted(shard: u32, cause: impl std::fmt::Display) -> Self {
         Self::Interrupted { shard, cause: cause.to_string() }
     }

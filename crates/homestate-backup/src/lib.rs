@@ -98,6 +98,6 @@ pub use self::{
     schedule::FlushSchedule,
     segment::UNKNOWN_TIME_MS,
     setting::{ArchivePhase, ArchiveSetting, ClusterArchive},
-    shard::{LedShard, ShardEntry},
+    shard::{LedShard, RestoreGrowth, ShardEntry},
     stream::{StreamWriter, WriteOutcome},
 };

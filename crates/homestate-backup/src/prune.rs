@@ -43,9 +43,10 @@ pub async fn prune_backups(
     last_id: BackupId,
 ) -> Result<u64> {
     repository.renew_ownership(cluster).await?;
-    repository.delete_staging_files().await?;
     let mut ids = repository.list_backup_ids().await?;
     ids.retain(|id| *id <= last_id);
+    // They may have erased values. A later one than the previous backup may belong to a running write.
+    repository.delete_staging_files(ids.iter().nth_back(1).map(|id| locate_summaries().build_name([*id]))).await?;
     let Some(&first_kept_id) = ids.get(ids.len().saturating_sub(keep_count.max(1))) else { return Ok(0) };
     // Any earlier backup may have the household's last intact copy, and `--backup` needs its summary.
     if let Some(household) = list_unrestored_households(repository).await?.first() {

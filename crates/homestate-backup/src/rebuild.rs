@@ -11,8 +11,8 @@ use homestate_core::{
 use homestate_storage::{HouseholdHandle, RestoreEntry, RestoreStep, ShardChange};
 
 use crate::{
-    LedShard, Repository, Result, ShardEntry, batches::Batch, image::ENTRY_BYTES, repository::run_blocking,
-    segment::count_bytes,
+    LedShard, Repository, RestoreGrowth, Result, ShardEntry, batches::Batch, image::ENTRY_BYTES,
+    repository::run_blocking, segment::count_bytes,
 };
 
 /// Stands for a step without its records.
@@ -40,11 +40,15 @@ impl<T: LedShard> EntryBuffer<'_, T> {
     }
 
     async fn commit_steps(&mut self) -> Result<()> {
-        self.byte_count = 0;
-        match std::mem::take(&mut self.entries) {
-            entries if entries.is_empty() => Ok(()),
-            entries => self.target.commit_entry(ShardEntry::Restore(entries)).await,
-        }
+        let (byte_count, entries) = (std::mem::take(&mut self.byte_count) as u64, std::mem::take(&mut self.entries));
+        let Some(&(household, _)) = entries.first() else { return Ok(()) };
+        let is_new = |(id, entry): &&(_, RestoreEntry)| {
+            matches!(entry.step, RestoreStep::Begin | RestoreStep::Replace)
+                && self.target.get_storage().get_household(*id).is_none()
+        };
+        let new_household_count = entries.iter().filter(is_new).count() as u64;
+        self.target.claim_disk_space(RestoreGrowth { household, byte_count, new_household_count }).await?;
+        self.target.commit_entry(ShardEntry::Restore(entries)).await
     }
 }
 

@@ -113,10 +113,11 @@ impl Repository {
         Ok(run_file_operation(root, directory::create_directory).await?)
     }
 
-    pub(crate) async fn delete_staging_files(&self) -> Result<()> {
-        let Some(root) = self.directory.as_ref().map(|directory| directory.join(ROOT)) else { return Ok(()) };
+    /// See [`directory::delete_staging_files`].
+    pub(crate) async fn delete_staging_files(&self, reference: Option<String>) -> Result<()> {
+        let Some(location) = self.directory.clone() else { return Ok(()) };
         run_blocking(move || {
-            directory::delete_staging_files(&root);
+            directory::delete_staging_files(&location, reference.as_deref());
             Ok(())
         })
         .await
@@ -360,7 +361,10 @@ pub(crate) fn decode_object<T: DeserializeOwned>(name: &str, bytes: &[u8]) -> Re
 pub(crate) async fn run_blocking<T: Send + 'static>(
     operation: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
-    tokio::task::spawn_blocking(operation).await.map_err(|error| homestate_core::Error::Storage(error.to_string()))?
+    tokio::task::spawn_blocking(operation).await.map_err(|error| match error.is_cancelled() {
+        true => BackupError::from(object_store::Error::from(error)),
+        false => homestate_core::Error::Storage(error.to_string()).into(),
+    })?
 }
 
 async fn run_file_operation(

@@ -119,12 +119,17 @@ pub async fn restore_shard(
     // The hidden, empty log keeps a repeated creation from taking the id.
     for id in BTreeSet::from_iter(unrestored.into_iter().chain(report.skipped_households.drain(..))) {
         if storage.get_household(id).is_none() && !storage.is_deleted(id) {
-            let entry = RestoreEntry { attempt: rand::random(), step: RestoreStep::Begin };
-            target.commit_entry(ShardEntry::Restore(vec![(id, entry)])).await?;
+            reset_hidden_log(target, id).await?;
             report.skipped_households.push(id);
         }
     }
     Ok(report)
+}
+
+/// Gives `household`, which does not exist, an empty hidden log.
+async fn reset_hidden_log(target: &impl LedShard, household: HouseholdId) -> Result<()> {
+    let entry = RestoreEntry { attempt: rand::random(), step: RestoreStep::Begin };
+    target.commit_entry(ShardEntry::Restore(vec![(household, entry)])).await
 }
 
 async fn take_generation(
@@ -330,7 +335,13 @@ pub async fn restore_household(
         // A damaged log, or one without an archive, lost its last writes with the deletion, so every device is awaited.
         let source = if report.gaps.is_empty() { RestoreSource::DeletedLog } else { RestoreSource::Snapshot };
         let restore = (generation, source);
-        rebuild_households(repository, target, vec![(household, image)], RestoreStep::Begin, restore).await?;
+        let result =
+            rebuild_households(repository, target, vec![(household, image)], RestoreStep::Begin, restore).await;
+        // A repetition starts from the first record, so the partial log only takes space.
+        if result.is_err() && storage.has_partial_restore(household) {
+            reset_hidden_log(target, household).await?;
+        }
+        result?;
         report.count_restored(household, source);
     }
     let head = storage.get_household(household).map_or(0, |household| household.get_head().position);

@@ -14,6 +14,15 @@ pub enum ShardEntry {
     Change(ShardChange),
 }
 
+/// What one Raft entry of a restore adds to each replica.
+#[derive(Clone, Copy, Debug)]
+pub struct RestoreGrowth {
+    /// The household of the entry's first step.
+    pub household: HouseholdId,
+    pub byte_count: u64,
+    pub new_household_count: u64,
+}
+
 /// A shard on its leader, in one term. An error means that the term has ended.
 pub trait LedShard: Sync {
     fn get_shard(&self) -> u32;
@@ -38,6 +47,11 @@ pub trait LedShard: Sync {
 
     /// Resolves once `entry` is committed and applied on this node.
     fn commit_entry(&self, entry: ShardEntry) -> impl Future<Output = Result<()>> + Send;
+
+    /// Resolves once the replicas have room for `growth`, or fails with [`BackupError::NoSpace`].
+    fn claim_disk_space(&self, _growth: RestoreGrowth) -> impl Future<Output = Result<()>> + Send {
+        async { Ok(()) }
+    }
 
     /// Resolves once the archive has the deletion of `household`, if any, and its log through `position`.
     fn wait_until_archived(

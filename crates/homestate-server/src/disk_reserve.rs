@@ -18,12 +18,13 @@ use std::{
 };
 
 use homestate_authority::SYSTEM_ALLOWANCE_BYTES;
+use homestate_backup::RestoreGrowth;
 use homestate_consensus::ShardId;
 use homestate_core::{HouseholdId, record::Append, system::SystemKey};
 use homestate_storage::{FreeInodes, FreeSpace};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::sync::Notify;
+use tokio::{sync::Notify, time::Instant};
 
 use crate::Node;
 
@@ -35,6 +36,9 @@ const MAX_FILL_BYTES_PER_MS: u64 = 2 << 20;
 const MAX_FILL_INODES_PER_MS: u64 = 64;
 const MIN_POLL_INTERVAL_MS: u64 = 10;
 const MAX_POLL_INTERVAL_MS: u64 = 1000;
+/// A restore waits this long for checkpoints to free the Raft log's copy of its entries.
+const RESTORE_SPACE_TIMEOUT: Duration = Duration::from_secs(10);
+const RESTORE_SPACE_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Debug, Default)]
 pub struct DiskReserve {
@@ -57,9 +61,36 @@ struct State {
     added_bytes: FxHashMap<HouseholdId, u64>,
     /// The households with an erasure step whose space has yet to be freed.
     erasing_households: BTreeSet<HouseholdId>,
+    /// As last read, less the later claims of restores.
+    inodes: Option<FreeInodes>,
+    /// No restore has got space since then. The steps share it, so that each of many shards does not wait again.
+    restore_blocked_at: Option<Instant>,
 }
 
 impl State {
+    /// Returns the resource that is short, if any.
+    fn claim_for_restore(&mut self, growth: RestoreGrowth, is_shard_serving: bool) -> Result<(), &'static str> {
+        let RestoreGrowth { household, byte_count, new_household_count } = growth;
+        // This node's own allowance counts even at 0, because a leader refuses none of its entries.
+        let allowance_bytes =
+            self.get_shard_allowance(household.shard).into_iter().chain(self.own_allowance_bytes).min();
+        let added_bytes = self.added_bytes.get(&household).copied().unwrap_or(0) + byte_count;
+        if allowance_bytes.is_some_and(|bytes| bytes < if is_shard_serving { added_bytes } else { byte_count }) {
+            return Err("disk space");
+        }
+        if let Some(inodes) = self.inodes.as_mut().filter(|_| new_household_count > 0) {
+            let min_count = if is_shard_serving { inodes.reserve_count } else { inodes.reserve_count / 2 };
+            let remaining_count =
+                inodes.uncommitted_count.checked_sub(new_household_count * FreeInodes::HOUSEHOLD_COUNT);
+            inodes.uncommitted_count = remaining_count.filter(|count| *count >= min_count).ok_or("inodes")?;
+        }
+        if is_shard_serving && allowance_bytes.is_some() {
+            self.added_bytes.insert(household, added_bytes);
+        }
+        self.restore_blocked_at = None;
+        Ok(())
+    }
+
     fn get_shard_allowance(&self, shard: ShardId) -> Option<u64> {
         // Whether this node's full disk stops the shard depends on the other voters.
         let own_bytes = self.own_allowance_bytes.filter(|bytes| *bytes > 0);
@@ -80,6 +111,28 @@ impl DiskReserve {
             && state.get_shard_allowance(household.shard).is_some()
         {
             *state.added_bytes.entry(household).or_default() += count_bytes() as u64;
+        }
+    }
+
+    /// Waits until `growth` fits, or fails with the name of the resource that is short.
+    ///
+    /// A household that returns to a serving shard has the limits of a new one. A shard serves nothing until its own
+    /// restore ends, so that continues down to half of each reserve.
+    pub(crate) async fn claim_for_restore(
+        &self,
+        growth: RestoreGrowth,
+        is_shard_serving: bool,
+    ) -> Result<(), &'static str> {
+        let started_at = Instant::now();
+        loop {
+            {
+                let mut state = self.state.lock();
+                let Err(resource) = state.claim_for_restore(growth, is_shard_serving) else { return Ok(()) };
+                if state.restore_blocked_at.get_or_insert(started_at).elapsed() >= RESTORE_SPACE_TIMEOUT {
+                    return Err(resource);
+                }
+            }
+            tokio::time::sleep(RESTORE_SPACE_INTERVAL).await;
         }
     }
 
@@ -185,8 +238,9 @@ fn update_own_allowance(node: &Node) -> homestate_storage::Result<u64> {
         (Some(_), None) => tracing::info!(free_bytes, reserve_bytes, "disk space is above the reserve again"),
         _ => {}
     }
-    node.disk_reserve
-        .update_state(|state| (state.own_allowance_bytes, state.usable_bytes) = (allowance_bytes, Some(usable_bytes)));
+    node.disk_reserve.update_state(|state| {
+        (state.own_allowance_bytes, state.usable_bytes, state.inodes) = (allowance_bytes, Some(usable_bytes), inodes)
+    });
     node.spool.set_spare_disk_bytes(free_bytes.saturating_sub(reserve_bytes));
     let spare_inode_count =
         inodes.map_or(u64::MAX, |inodes| inodes.uncommitted_count.saturating_sub(inodes.reserve_count));
@@ -230,6 +284,19 @@ mod tests {
         assert_eq!(list_allowances(), [None; 3]);
         reserve.set_shard_allowances([(1, 100)].into());
         assert_eq!(list_allowances(), [Some(100), Some(100), None]);
+    }
+
+    #[test]
+    fn restore_of_a_shard_takes_more_of_the_reserves_than_that_of_a_household() {
+        let count_claims = |byte_count, new_household_count, is_shard_serving| {
+            let inodes = Some(FreeInodes { free_count: 60, uncommitted_count: 60, reserve_count: 40 });
+            let mut state = State { inodes, shard_allowances: [(1, 100)].into(), ..State::default() };
+            let growth =
+                RestoreGrowth { household: HouseholdId { shard: 1, suffix: 1 }, byte_count, new_household_count };
+            (0..20).take_while(|_| state.claim_for_restore(growth, is_shard_serving).is_ok()).count()
+        };
+        assert_eq!([count_claims(30, 0, true), count_claims(30, 0, false), count_claims(101, 0, false)], [3, 20, 0]);
+        assert_eq!([count_claims(0, 1, true), count_claims(0, 1, false)], [4, 8]);
     }
 
     #[test]

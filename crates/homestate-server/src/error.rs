@@ -98,3 +98,21 @@ impl IntoResponse for NodeError {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn backup_step_that_a_shutdown_has_cancelled_may_be_repeated() {
+        let (runtime, directory) = (tokio::runtime::Runtime::new().unwrap(), tempfile::tempdir().unwrap());
+        let repository = homestate_backup::Repository::open(directory.path().to_str().unwrap(), []).unwrap();
+        let handle = runtime.handle().clone();
+        drop(runtime);
+        let _context = handle.enter();
+        let error = NodeError::from(repository.list_backup_ids().now_or_never().unwrap().unwrap_err());
+        assert_eq!(error.get_status_code(), StatusCode::SERVICE_UNAVAILABLE, "{error}");
+    }
+}

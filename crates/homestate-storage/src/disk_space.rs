@@ -39,6 +39,11 @@ pub struct FreeInodes {
     pub reserve_count: u64,
 }
 
+impl FreeInodes {
+    /// What a new household takes from `uncommitted_count`.
+    pub const HOUSEHOLD_COUNT: u64 = INITIAL_INODE_COUNT + INDEX_INODE_COUNT;
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct FreeSpace {
     /// What remains once the buffered records are written.

@@ -105,6 +105,25 @@ async fn a_prune_deletes_only_the_staging_files_that_no_process_writes() {
     assert_eq!(paths.each_ref().map(|path| Path::exists(path)), [false, true, true]);
 }
 
+#[tokio::test]
+async fn staging_files_leave_with_the_backups_of_their_time() {
+    let directory = TempDir::new().unwrap();
+    let mut node = start_archive(&directory).await;
+    node.write_items(0..5, 10);
+    node.archive_logs().await;
+    let root = directory.path().join("homestate-v2");
+    let objects = [format!("shards/{SHARD}/data"), "streams".to_owned()].map(|name| list_files(&root.join(name)));
+    let paths = objects.map(|paths| paths[0].with_file_name("0000000000000009#1"));
+    for path in &paths {
+        fs::File::create(path).unwrap().set_modified(SystemTime::now() - Duration::from_secs(60)).unwrap();
+    }
+    for _ in 0..2 {
+        node.back_up().await;
+        node.prune_backups(1).await;
+    }
+    assert_eq!(paths.each_ref().map(|path| path.exists()), [false; 2]);
+}
+
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn a_manifest_with_a_bad_sector_is_damaged() {

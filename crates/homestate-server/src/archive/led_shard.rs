@@ -3,7 +3,7 @@
 use std::{path::Path, sync::Arc};
 
 use futures::FutureExt;
-use homestate_backup::{BackupError, ClusterId, LedShard, Result, ShardEntry};
+use homestate_backup::{BackupError, ClusterId, LedShard, RestoreGrowth, Result, ShardEntry};
 use homestate_consensus::{Priority, ShardId};
 use homestate_core::{HouseholdId, Position, system::SystemValue};
 use homestate_storage::{ShardChange, ShardPhase, Storage};
@@ -136,6 +136,12 @@ impl LedShard for NodeShard {
             households.for_each(|household| self.node.households.stop_driver(household));
         }
         result.map(drop).map_err(|error| self.build_interruption(error))
+    }
+
+    async fn claim_disk_space(&self, growth: RestoreGrowth) -> Result<()> {
+        let is_serving = self.node.storage.get_shard_status(self.shard).phase == ShardPhase::Serving;
+        let result = self.node.disk_reserve.claim_for_restore(growth, is_serving).await;
+        result.map_err(|resource| BackupError::NoSpace { shard: self.shard, resource })
     }
 
     async fn wait_for_repair(&self, household: HouseholdId) -> Result<bool> {

@@ -222,6 +222,8 @@ impl From<BackupError> for NodeError {
             NotFound(_) | UnknownHousehold(_) | TooEarly { .. } => Error::NotFound(error.to_string()).into(),
             Register(refusal) => refusal.into(),
             Interrupted { .. } => Self::from_unavailable(error),
+            _ if error.is_cancelled() => Self::from_unavailable("the node is shutting down"),
+            NoSpace { .. } => Error::QuotaExceeded(error.to_string()).into(),
             ForeignCluster(_)
             | Fenced { .. }
             | MissingShard(_)

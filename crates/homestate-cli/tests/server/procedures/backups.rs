@@ -14,6 +14,7 @@ mod placements;
 mod repeated_restores;
 mod replaced_clusters;
 mod settings;
+mod short_disks;
 mod survivors;
 
 use std::{

@@ -76,7 +76,9 @@ The runner lagged by at most 4.4 ms, and the checker had no finding. The second 
 | Online gate p99 in that wave, ms | 22, 34, 21 | 22, 23, 21 |
 
 `storm-overload.toml` has production devices, and its wave nearly fits the old queue. In one run each, 06cc3c67 completed 554 a second, or 99% of its peak, and
-88980977 451, or 84%. The second lost 24 s to the host, and the first 3 s.
+88980977 451, or 84%. The second lost 24 s to the host, and the first 3 s. Three more runs of 88980977, on another VM, completed
+494, 508 and 503, or 93, 94 and 92%. So the queue gains nothing there. In all four, a reconnect of the first wave took 5.0 to 5.1 ms against 4.6 ms in that one run of 06cc3c67, and that wave's
+p99 was 1,130 to 1,336 ms against 743, which misses the workload's 1,000. Whether the queue or another change of 0.5.0 causes that was not traced.
 
 **Costs.** A device that arrives in an overload no longer has a chance to be served at once, so a session that is shorter than the queue fails until
 the queue shrinks. Not measured: a queue of over 60 s, an overload at the connection limit, and middleboxes that inspect TLS records.

@@ -12,4 +12,4 @@
 
 **Test.** `new_session_sends_neither_the_actions_at_the_gate_nor_those_without_room`, `new_action_precedes_the_held_ones_that_the_replica_does_not_show`.
 
-**Cost.** The decision on an action that the gate holds arrives with the download, not ahead of it. A stale read of a waiting action is found when its wait ends, not at the next sync.
+**Cost.** A decision that the gate made while the device was away arrives with the download. Only behind more than 256 writes does the device ask for it, after its other requests (`decision_on_a_held_action_is_requested_ahead_of_a_long_download`). A stale read of a waiting action is found when its wait ends, not at the next sync.

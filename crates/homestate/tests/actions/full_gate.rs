@@ -269,3 +269,20 @@ fn permit_request_for_a_lost_commit_is_not_repeated_at_a_full_gate() {
     });
     assert_eq!(status, expected);
 }
+
+#[test]
+fn decision_on_a_held_action_is_requested_ahead_of_a_long_download() {
+    let mut world = World::create();
+    world.submit_and_sync(PHONE, build_schedule("reminder".into(), world.now_ms + DAY_MS));
+    world.submit_and_sync(PHONE, build_waiting_action("trip"));
+    (0..1000).for_each(|index| _ = world.get_store(WATCH).put(&format!("note/{index}"), "text").unwrap());
+    world.sync(WATCH);
+    world.open_link(PHONE);
+    for _ in 0..4 {
+        let mut messages = world.take_cloud_messages(PHONE);
+        messages.retain(|message| matches!(message, Message::Welcome(_) | Message::Response { .. }));
+        world.step_device(PHONE, messages);
+    }
+    assert_committed(&world.get_status(PHONE, "trip"));
+    assert!(world.get_store(PHONE).get("note/0").unwrap().item.is_absent());
+}

@@ -141,6 +141,8 @@ pub(crate) struct ActionSession {
     retry_delays_ms: BTreeMap<String, u64>,
     /// The last answer to each action that the gate had no room for, by request id.
     full_answers: BTreeMap<String, FullAnswer>,
+    /// Where the cloud's log ended at the welcome, or 0 before it.
+    welcomed_head: Position,
     /// The uptime at which the first action without a slot at the gate is due or expires, as of the last poll.
     repetition_deadline_ms: Option<u64>,
     /// The actions that no earlier session has sent, until the welcome.
@@ -245,6 +247,7 @@ impl ActionSession {
             waiting: BTreeMap::new(),
             retry_delays_ms: BTreeMap::new(),
             full_answers: BTreeMap::new(),
+            welcomed_head: 0,
             repetition_deadline_ms: None,
             first_sent: BTreeSet::new(),
             large_action_ids: BTreeSet::new(),
@@ -273,7 +276,8 @@ impl ActionSession {
             Event::Response { id, result } => {
                 self.replies.extend(self.in_flight.remove(id).map(|request| (request, result.clone())));
             }
-            Event::Welcomed { .. } => {
+            Event::Welcomed { head } => {
+                self.welcomed_head = *head;
                 self.connection_token = Some(store.actions.connection_token.clone());
                 self.first_sent.clear();
                 self.is_household_deleted = Some(false);

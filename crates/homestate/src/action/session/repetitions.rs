@@ -17,6 +17,9 @@ use crate::{
     store::rewind::is_reuploading,
 };
 
+/// Behind a download of more writes, the gate is asked for the decisions that it may have made meanwhile.
+const MAX_AWAITED_WRITES: u64 = 256;
+
 /// A [`contract::GateReply::Full`] of this session.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct FullAnswer {
@@ -52,6 +55,7 @@ enum Limit {
 /// The state of one poll. It reads the replica only once an answered action needs that.
 pub(super) struct RepetitionFilter {
     cursor_position: Position,
+    has_long_download: bool,
     /// Each request in flight may take a slot.
     in_flight_count: usize,
     is_restore_held: bool,
@@ -66,10 +70,11 @@ pub(super) struct RepetitionFilter {
 }
 
 impl RepetitionFilter {
-    pub fn new(cursor_position: Position, in_flight_count: usize, is_restore_held: bool) -> Self {
+    pub fn new(cursor_position: Position, head: Position, in_flight_count: usize, is_restore_held: bool) -> Self {
         let (causes, index, free_counts, has_newer_policy, unsent_hashes, deadline_ms) = Default::default();
         Self {
             cursor_position,
+            has_long_download: head.saturating_sub(cursor_position) > MAX_AWAITED_WRITES,
             in_flight_count,
             is_restore_held,
             causes,
@@ -117,7 +122,9 @@ impl RepetitionFilter {
         if let Some((index, _)) = self.index.as_ref().filter(|(_, hashes)| hashes.contains(&leader.request_id_hash))
             && answer.is_none_or(|answer| self.cursor_position > answer.position)
         {
+            let mut is_scheduled = false;
             for entry in members {
+                is_scheduled |= entry.submission.extension.not_before.is_some_and(|time| now_ms < time.0);
                 let id = entry.get_action_id(step.principal.device);
                 if is_restoring
                     || !entry.progress.phase.is_held_by_gate()
@@ -126,7 +133,11 @@ impl RepetitionFilter {
                     return Ok(Repetition::Due);
                 }
             }
-            return Ok(Repetition::Unnecessary);
+            return Ok(if self.has_long_download && !is_scheduled {
+                Repetition::Deferred
+            } else {
+                Repetition::Unnecessary
+            });
         }
         let limit = cause.map_or(Some(Limit::Restore), |cause| self.find_limit(cause));
         // A held record without an index entry may have replaced the cause of the answer.

@@ -151,7 +151,7 @@ impl ActionSession {
         self.end_waits(step, entries, cursor_position)?;
         let (mut take_slot, groups) =
             (self.get_unreserved_capacity(step, entries), SendableGroups::collect(step, entries));
-        let mut filter = RepetitionFilter::new(cursor_position, self.in_flight.len(), is_held);
+        let mut filter = RepetitionFilter::new(cursor_position, self.welcomed_head, self.in_flight.len(), is_held);
         for is_live in [true, false] {
             let in_flight = self.in_flight.values().filter(|request| request.is_live == is_live);
             let mut byte_count: usize = in_flight.clone().map(|request| request.byte_count).sum();

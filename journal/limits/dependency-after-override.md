@@ -9,5 +9,10 @@ or F is restored from a backup. W then reaches the cloud in one of two ways:
 If F never returns, D is destroyed, and the cloud can only show W without D or drop the confirmed W. It shows W. If F returns later, the runs
 look alike until then, so W is visible first. Withholding W until F has reported would be the hold that the operator has just ended.
 
+That argument needs a confirmed W. The cloud could refuse the service's new write with such a token, which nobody has tried.
+
 Without an override, a removal or a device's restore, the hold awaits F, and causal order holds. The checker accepts a missing D only under such
-a waiver, and only until the reader has synchronized after an intact holder.
+a waiver, and only until the reader has synchronized after an intact holder. Test:
+`known_issue_write_that_a_leaf_returns_after_an_override_lacks_its_dependency`.
+
+A confirmed removal that a gap loses, and that no store has received, has no copy either. The restored cloud equals one that never got the request.

@@ -5,4 +5,5 @@ repair's request, and lacks D.
 
 In one run a backup has replaced H. In the other the backup was restored on a second machine, and H is offline with D. The damaged store and the
 cloud receive the same messages in both. Uploading W is the only way to progress in the first run, and shows W without D in the second, for any
-timeout. So the application decides, with `accept_loss`.
+timeout. So the application decides, with `accept_loss`. Test:
+`known_issue_repair_waits_for_a_replaced_store_until_the_application_consents`.

@@ -20,3 +20,13 @@ on af2300c3.
 | 2700002065 | Two full replicas list different items of a private scope. A gap lost its key, and after an override the repeated request created it under the same id with another key. Each replica probably keeps the key that it got first |
 | 2700002399 | The checker's, probably: a read of a lost log is stale, and the history omits the reads of a family action |
 | 2700002033 | In the scenario of `--contracts`, an action is refused for a current read. It has no restore, and is not traced |
+
+On 26e3d3cc, 5 of those 400 seeds fail. 2700002065 passes there, without a fix. With `removal,enrollment,old-cluster` added to the kinds of the
+first paragraph, 2 of 600 seeds from 4600000000 fail. None of these is traced, so each may be the simulator's fault.
+
+| Seed | Message |
+|---|---|
+| 2700002168, 4600000377 | A read or a final state shows a superseded put. Both fail on b45489b7 too |
+| 4600000374 | A sync never ends, after two gaps and the repeated removals of both first devices |
+| 2700002077 | As 2700002399 |
+| 2700002339 | A store of a scope's audience lacks its key |

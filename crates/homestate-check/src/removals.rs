@@ -1,4 +1,5 @@
-//! A removal that was confirmed stays in effect, whatever is restored afterwards, unless a gap in the archive has it.
+//! A removal that was confirmed stays in effect, whatever is restored afterwards. One that a gap in the archive has lost binds
+//! again once a store has reported it, or once it is repeated.
 
 use crate::history::{Event, Operation, Replica};
 use crate::household::Household;
@@ -13,9 +14,7 @@ pub fn check_removals(household: &Household, report: &mut Report) {
         let is_in_effect = |removal: &&Event| {
             removal.operation == Operation::DeviceRemoved { device }
                 && removal.end_ns < event.start_ns
-                && !household.iter_gaps().any(|[backup_ns, restore_ns]| {
-                    backup_ns < removal.end_ns && removal.start_ns < restore_ns && restore_ns < event.end_ns
-                })
+                && !household.may_lack_removal(removal, event)
         };
         if let Some(removal) = household.events.iter().find(is_in_effect) {
             let message = format!(

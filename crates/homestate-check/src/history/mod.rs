@@ -190,7 +190,7 @@ pub enum Operation {
     /// `action` has `writes_on_success`, or writes that its [`Action`] omits. So it must not overtake its device's writes.
     UnlistedWrites { action: ActionId },
     /// As [`Operation::WriteLost`], but a full replica holds it. After an [`Operation::ReportWaived`] another replica may lack
-    /// either kind of write until it has synchronized after a holder, and for good if every holder loses its data.
+    /// either kind of write until it has synchronized after a holder, and for good if every holder loses its data before its report.
     WriteAwaited { key: String, value: Option<ValueHash>, version: Version },
 }
 

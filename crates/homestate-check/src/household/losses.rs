@@ -112,7 +112,22 @@ impl Losses {
                 // An author need not have received the write of its action.
                 let is_held = household.get_transaction(index).author == Author::Replica(client);
                 let holder = holder.or(author.filter(|_| is_held));
-                if holder.is_none() {
+                // A holder that loses its data after its report has returned the write, unless a later gap has lost that report.
+                let leaf_holders =
+                    leaves.iter().copied().filter(|&leaf| is_kept_by_leaf(household, leaf, index, event));
+                let reports_ns = (holders.iter().copied().chain(leaf_holders))
+                    .filter_map(|store| household.find_intact_report(store, event.end_ns))
+                    .filter(|&report_ns| {
+                        !household
+                            .iter_gaps()
+                            .any(|[backup_ns, restore_ns]| event.end_ns < restore_ns && backup_ns < report_ns)
+                    });
+                let report_ns = holder
+                    .and_then(|holder| find_next_sync(household, holder, SyncDirection::Download, event.end_ns))
+                    .into_iter()
+                    .chain(reports_ns)
+                    .min();
+                if holder.is_none() && report_ns.is_none() {
                     self.absences.entry(index).or_default().push(Absence {
                         damage_ns,
                         holder,
@@ -123,24 +138,16 @@ impl Losses {
                     *first_ns = damage_ns.min(*first_ns);
                     continue;
                 }
-                let report_ns =
-                    holder.and_then(|holder| find_next_sync(household, holder, SyncDirection::Download, event.end_ns));
                 let readers = household.devices.iter().map(|&device| Replica::Device(device)).chain([Replica::Cloud]);
-                let has_shown = |store: Replica| {
-                    let mut reads =
-                        household.reads.iter().filter(|read| read.replica == store && read.end_ns < event.start_ns);
-                    store != Replica::Cloud
-                        && !leaves.contains(&store)
-                        && reads.any(|read| read.find_item(key).is_some_and(|item| item.writes.contains(&index)))
-                };
-                for reader in
-                    readers.filter(|&store| Some(store) != author && !holders.contains(&store) && !has_shown(store))
-                {
+                for reader in readers.filter(|&store| Some(store) != author && !holders.contains(&store)) {
                     let sync_ns = report_ns.and_then(|report_ns| match reader {
                         Replica::Cloud => Some(report_ns),
                         _ => find_next_sync(household, reader, SyncDirection::Upload, report_ns),
                     });
-                    let claims = Some(Vec::from_iter(sync_ns.map(|sync_ns| (reader, sync_ns))));
+                    // A full replica keeps what it has shown.
+                    let is_full_replica = reader != Replica::Cloud && !leaves.contains(&reader);
+                    let shown_ns = iter_read_times(household, reader, index).filter(|_| is_full_replica);
+                    let claims = Some(Vec::from_iter(shown_ns.chain(sync_ns).min().map(|end_ns| (reader, end_ns))));
                     let absence = Absence { damage_ns, holder: None, claims, reader: Some(reader) };
                     self.absences.entry(index).or_default().push(absence);
                 }
@@ -320,6 +327,29 @@ fn find_intact_holder(household: &Household, version: Version, time_ns: u64, exc
         .find(|store| !household.is_retired(*store) && !is_repaired(*store) && !excluded.contains(store))
 }
 
+/// Returns the end of each read of `store` that has shown `write`.
+fn iter_read_times(household: &Household, store: Replica, write: usize) -> impl Iterator<Item = u64> {
+    let key = household.writes[write].key;
+    let reads = household.reads.iter().filter(move |read| read.replica == store);
+    reads
+        .filter(move |read| read.find_item(key).is_some_and(|item| item.writes.contains(&write)))
+        .map(|read| read.end_ns)
+}
+
+/// Returns true if `leaf` has shown `write` in the generation that `loss` ends, and never unsubscribes from its key.
+fn is_kept_by_leaf(household: &Household, leaf: Replica, write: usize, loss: &Event) -> bool {
+    let Some([_, restore_ns]) = household.find_last_restore(loss.start_ns) else { return false };
+    let start_ns = household.find_last_restore(restore_ns - 1).map_or(0, |[_, earlier_ns]| {
+        find_next_sync(household, leaf, SyncDirection::Upload, earlier_ns).unwrap_or(NEVER)
+    });
+    let is_unsubscription = |event: &Event| {
+        matches!(&event.operation, Operation::Unsubscribed { device, prefix }
+            if Replica::Device(*device) == leaf && household.keys[household.writes[write].key].starts_with(prefix))
+    };
+    iter_read_times(household, leaf, write).any(|read_ns| (start_ns..restore_ns).contains(&read_ns))
+        && !household.events.iter().any(is_unsubscription)
+}
+
 fn list_leaves(household: &Household) -> Vec<Replica> {
     let devices = household.events.iter().filter_map(|event| match event.operation {
         Operation::LeafFinalState { device, .. } | Operation::ReportPartial { device } => Some(device),
@@ -342,6 +372,33 @@ fn find_next_sync(household: &Household, store: Replica, excluded: SyncDirection
             if Replica::Device(device) == store && direction != excluded)
     });
     syncs.filter(|event| time_ns < event.start_ns).map(|event| event.end_ns).min()
+}
+
+impl Household<'_> {
+    /// Returns the end of the first upload of `store` after `time_ns`, unless it has lost data or was removed by then.
+    fn find_intact_report(&self, store: Replica, time_ns: u64) -> Option<u64> {
+        let report_ns = find_next_sync(self, store, SyncDirection::Download, time_ns)?;
+        let is_earlier_loss = |event: &Event| {
+            matches!(event.operation,
+                Operation::DeviceRetired { device } | Operation::DeviceRemoved { device } | Operation::DeviceRepaired { device, .. }
+                if Replica::Device(device) == store && event.start_ns <= report_ns)
+        };
+        (!self.events.iter().any(is_earlier_loss)).then_some(report_ns)
+    }
+
+    /// Returns true if the cloud may lack `removal` during `sync`: a gap has lost it, and no store has reported it since the
+    /// last restore.
+    pub fn may_lack_removal(&self, removal: &Event, sync: &Event) -> bool {
+        let gaps = self.iter_gaps().filter(|&[backup_ns, restore_ns]| {
+            backup_ns < removal.end_ns && removal.start_ns < restore_ns && restore_ns < sync.end_ns
+        });
+        let Some(gap_ns) = gaps.map(|[_, restore_ns]| restore_ns).min() else { return false };
+        let last_restore_ns = self.find_last_restore(sync.end_ns).map_or(gap_ns, |[_, restore_ns]| restore_ns);
+        !self.devices.iter().map(|&device| Replica::Device(device)).any(|store| {
+            find_next_sync(self, store, SyncDirection::Upload, removal.end_ns).is_some_and(|end_ns| end_ns < gap_ns)
+                && self.find_intact_report(store, last_restore_ns).is_some_and(|report_ns| report_ns < sync.start_ns)
+        })
+    }
 }
 
 /// Returns the start of the last upload of `store` that completed before `time_ns`, or 0 if a restore may have lost it.

@@ -384,6 +384,67 @@ fn dependency_of_a_returned_write_may_be_missing_only_from_a_waiver_until_its_ho
     assert_eq!([run(true, false), run(false, false), run(true, true)], [vec![], vec![P2], vec![P2]]);
 }
 
+/// A gap loses the laptop's put of `a`, which `holder` has shown, and the hold waives the laptop's report.
+fn lose_put_in_gap(scenario: &mut Scenario, holder: DeviceIndex, is_leaf: bool) -> Stored {
+    let (backup_ns, stored) = (scenario.advance_time(), scenario.put(LAPTOP, "a", None));
+    scenario.sync(&[LAPTOP, holder]);
+    scenario.get(holder, "a", &[&stored]);
+    scenario.record(Operation::Progress { replica: Replica::Device(holder), versions: vec![stored.version] });
+    let restore_ns = scenario.restore_cloud(backup_ns);
+    scenario.record(Operation::ArchiveGap);
+    let Stored { key, value, version } = stored.clone();
+    if is_leaf {
+        scenario.record(Operation::ReportPartial { device: holder });
+        scenario.record(Operation::WriteLost { key, value, version });
+    } else {
+        scenario.record(Operation::WriteAwaited { key, value, version });
+    }
+    scenario.record_since(restore_ns, Operation::ReportWaived { device: LAPTOP });
+    stored
+}
+
+#[test]
+fn waived_write_is_lost_only_if_every_holder_loses_it_before_its_report() {
+    let run = |is_leaf: bool, has_reported: bool| {
+        let mut scenario = Scenario::new();
+        lose_put_in_gap(&mut scenario, WATCH, is_leaf);
+        scenario.record(Operation::DeviceRetired { device: LAPTOP });
+        scenario.sync(&[WATCH][..usize::from(has_reported)]);
+        scenario.record(Operation::DeviceRetired { device: WATCH });
+        scenario.sync(&[PHONE]);
+        scenario.record_final_states(&[PHONE], &[]);
+        scenario.check()
+    };
+    for is_leaf in [false, true] {
+        assert_eq!([run(is_leaf, false), run(is_leaf, true)], [vec![], vec![P1]], "is_leaf {is_leaf}");
+    }
+}
+
+#[test]
+fn full_replica_keeps_a_waived_write_that_it_has_shown_after_the_gap() {
+    let mut scenario = Scenario::new();
+    let stored = lose_put_in_gap(&mut scenario, LAPTOP, false);
+    scenario.get(PHONE, "a", &[&stored]);
+    scenario.get(PHONE, "a", &[]);
+    assert_eq!(scenario.check(), [P2]);
+}
+
+#[test]
+fn removal_that_a_gap_has_lost_binds_once_a_store_has_reported_it() {
+    let run = |has_received: bool, has_reported: bool| {
+        let mut scenario = Scenario::new();
+        let backup_ns = scenario.advance_time();
+        scenario.record(Operation::DeviceRemoved { device: LAPTOP });
+        scenario.sync(&[PHONE][..usize::from(has_received)]);
+        scenario.restore_cloud(backup_ns);
+        scenario.record(Operation::ArchiveGap);
+        scenario.sync(&[PHONE][..usize::from(has_reported)]);
+        scenario.sync(&[LAPTOP]);
+        scenario.check()
+    };
+    assert_eq!([run(true, false), run(false, true), run(true, true)], [vec![], vec![], vec![P5]]);
+}
+
 #[test]
 fn removal_binds_unless_a_gap_has_lost_its_last_confirmation() {
     let run = |has_gap: bool, is_repeated: bool| {

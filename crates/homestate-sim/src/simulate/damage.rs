@@ -119,9 +119,9 @@ impl Household {
         device.damage.destroyed_versions.iter().copied().chain(self.damaged_writes.iter_destroyed(device.history_index))
     }
 
-    /// Returns the index of a store whose device the error of a repair names, and that lacks both its guard and a write
-    /// that the damaged store has lost.
-    fn find_awaited_lost_guard(&self) -> Result<Option<usize>> {
+    /// Returns the indexes of a store under repair, and of a store whose device its error names, and that lacks both its guard
+    /// and a write that the damaged store has lost.
+    fn find_awaited_lost_guard(&self) -> Result<Option<(usize, usize)>> {
         for (waiting_index, waiting) in
             self.devices.iter().enumerate().filter(|(_, device)| device.store.is_repairing())
         {
@@ -130,7 +130,7 @@ impl Household {
                 if matches!(waiting.store.get_status(), Err(Error::Damaged(text)) if text.contains(&id)) {
                     let destroyed_versions = self.iter_destroyed_versions(waiting_index);
                     if lacks_any_version(&awaited.store, destroyed_versions)? {
-                        return Ok(Some(index));
+                        return Ok(Some((waiting_index, index)));
                     }
                 }
             }
@@ -141,13 +141,17 @@ impl Household {
     /// A store that has lost the write and its guard cannot answer for its former holder, so the operator removes its device, as the
     /// error of the waiting repair asks. If it is the last full replica, the application accepts the loss instead.
     pub(super) fn remove_awaited_device(&mut self, cloud: &mut Cloud) -> Result<()> {
+        // The consent covers one repair.
+        for device in self.devices.iter().filter(|device| !device.store.is_repairing()) {
+            device.store.set_accept_loss(false);
+        }
         if self.has_requests() {
             return Ok(());
         }
         if self.devices.iter().any(|device| self.history.outcomes.removed_devices.contains(&device.get_id())) {
             self.discard_removed_devices();
         }
-        let Some(index) = self.find_awaited_lost_guard()? else {
+        let Some((waiting_index, index)) = self.find_awaited_lost_guard()? else {
             self.lost_guard_wait_start_ms = None;
             return Ok(());
         };
@@ -158,11 +162,8 @@ impl Household {
         if self.kinds.contains(super::kinds::Kind::Leaves) && !self.has_other_full_replica(self.devices[index].get_id())
         {
             self.history.count_event("device.consent_for_repair");
-            let waiting = self.devices.iter_mut().filter(|device| device.store.is_repairing());
-            for device in waiting {
-                device.revision += 1;
-                device.store.set_accept_loss(true);
-            }
+            self.devices[waiting_index].revision += 1;
+            self.devices[waiting_index].store.set_accept_loss(true);
             return Ok(());
         }
         self.history.count_event("device.removal_for_repair");

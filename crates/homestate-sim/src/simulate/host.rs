@@ -64,6 +64,8 @@ pub struct HostSettings {
     pub is_overloaded: bool,
     /// What each round may add while the disks are below their reserve.
     pub disk_allowance_bytes: Option<u64>,
+    /// `disk_allowance_bytes` has been set. Until then a refusal for disk space is a violation.
+    pub has_had_disk_shortage: bool,
     pub charged_bytes: Rc<Cell<usize>>,
 }
 
@@ -91,6 +93,7 @@ impl HostSettings {
             directive: None,
             is_overloaded: false,
             disk_allowance_bytes: None,
+            has_had_disk_shortage: false,
             charged_bytes: Rc::default(),
         }
     }

@@ -139,6 +139,7 @@ impl Household {
             max_delay_ms,
             link_bytes_per_ms: self.link_bytes_per_ms,
             max_batch_bytes: cloud.settings.max_batch_bytes,
+            has_had_disk_shortage: cloud.settings.has_had_disk_shortage,
             generation: cloud.cluster.generation,
             household: self.id,
             archive: cloud.archive.as_mut(),

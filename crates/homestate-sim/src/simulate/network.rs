@@ -32,6 +32,7 @@ pub struct StepContext<'a> {
     pub max_delay_ms: u64,
     pub link_bytes_per_ms: Option<u64>,
     pub max_batch_bytes: usize,
+    pub has_had_disk_shortage: bool,
     /// Of the current cluster.
     pub generation: u64,
     pub household: HouseholdId,
@@ -242,7 +243,9 @@ impl Endpoint {
                 context.history.count_event("sync.refused_for_overload");
                 Ok(false)
             }
-            Some(error) if error.to_string().contains("the cloud is short of disk space") => {
+            Some(error)
+                if context.has_had_disk_shortage && error.to_string().contains("the cloud is short of disk space") =>
+            {
                 context.history.count_event("sync.refused_for_disk_space");
                 Ok(false)
             }

@@ -80,7 +80,7 @@ impl OperatorRequest {
                     if cause.contains(HOLD_CAUSE) && (attempt.was_held || self.is_held(cloud, generation)) => {}
                 // Nothing was saved, and the caller tries again until the shortage has ended.
                 Some(Err(NodeError::Core(homestate_core::Error::QuotaExceeded(cause))))
-                    if cause.contains("the cloud is short of disk space") => {}
+                    if cloud.settings.has_had_disk_shortage && cause.contains("the cloud is short of disk space") => {}
                 Some(Err(NodeError::Core(error))) => return Some(Err(error)),
                 None if cloud.now_ms - attempt.start_ms < RESPONSE_TIMEOUT_MS => return None,
                 _ => {}

@@ -453,6 +453,12 @@ mod tests {
         assert!(checker.needs_resubmission(&status, false, false).is_err());
         assert!(!checker.needs_resubmission(&status, true, true).unwrap());
         assert!(!checker.needs_resubmission(&build_status("submit it again"), true, false).unwrap());
+
+        let sibling_status = ActionStatus { request_id: "2".into(), ..status };
+        assert!(checker.needs_resubmission(&sibling_status, true, true).is_err());
+        checker.groups.push(vec![1, 2]);
+        assert!(!checker.needs_resubmission(&sibling_status, true, true).unwrap());
+        assert!(checker.needs_resubmission(&sibling_status, true, false).is_err());
     }
 
     fn build_checker() -> (OutcomeChecker, ActionStatus) {

@@ -316,7 +316,9 @@ impl Household {
             {
                 self.requests.push(request);
             }
-            (_, Err(Error::QuotaExceeded(text))) if text.contains("the cloud is short of disk space") => {
+            (_, Err(Error::QuotaExceeded(text)))
+                if cloud.settings.has_had_disk_shortage && text.contains("the cloud is short of disk space") =>
+            {
                 self.requests.push(request);
             }
             // An old cluster does not know a device that enrolled after the restore.

@@ -178,6 +178,7 @@ impl Scenario {
             _ => {
                 let allowances = [0, 300, SYSTEM_ALLOWANCE_BYTES, SYSTEM_ALLOWANCE_BYTES + 300];
                 self.cloud.settings.disk_allowance_bytes = random.random_bool(0.6).then(|| choose(random, &allowances));
+                self.cloud.settings.has_had_disk_shortage |= self.cloud.settings.disk_allowance_bytes.is_some();
                 "cloud.disk_shortage"
             }
         };

@@ -169,3 +169,22 @@ fn consent_ends_the_wait_for_a_store_only_after_another_store_of_its_device_has_
     assert_eq!(world.get_store(LAPTOP).get_losses().unwrap().write_count, 1);
     assert!(!world.log.get_item("rule/seat").unwrap().is_absent());
 }
+
+/// Known issue, rank 2: A repair that awaits a store which a backup has replaced, with its guard, uploads no later
+/// write until `sync --accept-loss` or that device's removal.
+#[test]
+#[should_panic(expected = "the repair still waits")]
+fn known_issue_repair_waits_for_a_replaced_store_until_the_application_consents() {
+    let mut world = ArchivedWorld::create();
+    let replacement = world.copy_device(PHONE);
+    world.get_store(LAPTOP).put("photo/1", build_photo()).unwrap();
+    world.sync_peers(LAPTOP, PHONE);
+    world.get_store(LAPTOP).put("rule/seat", "aisle").unwrap();
+    damage_photo(&mut world, LAPTOP);
+    for _ in 0..3 {
+        try_sync(&mut world, LAPTOP).ok();
+        try_sync(&mut world, replacement).unwrap();
+        world.advance_archive();
+    }
+    assert!(!world.get_store(LAPTOP).is_repairing(), "the repair still waits");
+}

@@ -300,6 +300,24 @@ fn known_issue_hold_does_not_await_a_device_that_no_other_store_knows_of() {
     assert_held(&world.submit_and_sync(LAPTOP, build_payment("repeated")), Reason::CloudRestored);
 }
 
+/// Known issue, rank 1: After a restore without a complete archive and an override, a write that a leaf returns is
+/// visible without an earlier write that only an absent store has.
+#[test]
+#[should_panic(expected = "rule/seat is visible without note/a")]
+fn known_issue_write_that_a_leaf_returns_after_an_override_lacks_its_dependency() {
+    let mut world = create_unheld_world();
+    let backup = world.log.clone();
+    put(&world, PHONE, "note/a", "dependency");
+    put(&world, PHONE, "rule/seat", "aisle");
+    [PHONE, WATCH].into_iter().for_each(|index| world.sync(index));
+    restore_backup(&mut world, backup);
+    world.send_as_operator(OVERRIDE).unwrap();
+    run_sessions(&mut world, &[WATCH, LAPTOP]);
+    let [has_dependency, has_dependent] =
+        ["note/a", "rule/seat"].map(|key| !read_values(&world, LAPTOP, key).is_empty());
+    assert!(has_dependency || !has_dependent, "rule/seat is visible without note/a");
+}
+
 #[test]
 fn removal_that_only_a_leaf_knows_of_stays_in_effect() {
     let mut world = create_unheld_world();

@@ -1,6 +1,7 @@
 //! One unnamed temporary file for the frames of slow connections that have no room in memory.
 //!
 //! Nothing in it outlives its connection, so it is never synced. Each block has a checksum in memory.
+//! Each extent is encrypted with a key that is only in memory, because no erasure or placement covers the file.
 
 use std::{
     collections::BTreeMap,
@@ -13,6 +14,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use ctr::cipher::{KeyIvInit, StreamCipher, StreamCipherSeek};
 use homestate_executor::run_blocking;
 use parking_lot::Mutex;
 
@@ -20,6 +22,9 @@ use crate::allocator::set_eager_release;
 
 /// The unit of a checksum, and so of a read.
 pub(crate) const BLOCK_BYTES: usize = 32 << 10;
+
+/// Bounds the copy that an append encrypts.
+const MAX_WRITE_BYTES: usize = 8 * BLOCK_BYTES;
 
 pub(crate) struct Spool {
     directory: PathBuf,
@@ -64,7 +69,7 @@ impl Spool {
         state.ranges.insert(offset, offset + byte_count);
         state.byte_count += byte_count;
         set_eager_release(true);
-        Some(Extent { spool: self.clone(), offset, capacity, length: 0, checksums: Vec::new() })
+        Some(Extent { spool: self.clone(), offset, capacity, length: 0, key: rand::random(), checksums: Vec::new() })
     }
 
     pub fn get_byte_count(&self) -> u64 {
@@ -124,6 +129,7 @@ pub(crate) struct Extent {
     offset: u64,
     capacity: usize,
     length: usize,
+    key: [u8; 16],
     /// One for each [`BLOCK_BYTES`] of `length`.
     checksums: Vec<u32>,
 }
@@ -137,9 +143,22 @@ impl Extent {
         self.capacity
     }
 
+    /// Encrypts or decrypts the `bytes` at `start`. Each position of an extent is written once.
+    fn apply_key_stream(&self, start: usize, bytes: &mut [u8]) {
+        let mut cipher = ctr::Ctr64BE::<aes::Aes128>::new(&self.key.into(), &Default::default());
+        cipher.seek(start);
+        cipher.apply_keystream(bytes);
+    }
+
     pub fn append_bytes(&mut self, mut bytes: &[u8]) -> io::Result<()> {
         assert!(self.length + bytes.len() <= self.capacity, "the extent's capacity is {} bytes", self.capacity);
-        run_blocking(|| self.spool.open_file()?.write_all_at(bytes, self.offset + self.length as u64))?;
+        run_blocking(|| {
+            bytes.chunks(MAX_WRITE_BYTES).zip((self.length..).step_by(MAX_WRITE_BYTES)).try_for_each(|(part, start)| {
+                let mut part = part.to_vec();
+                self.apply_key_stream(start, &mut part);
+                self.spool.open_file()?.write_all_at(&part, self.offset + start as u64)
+            })
+        })?;
         while !bytes.is_empty() {
             let (part, rest) = bytes.split_at(bytes.len().min(BLOCK_BYTES - self.length % BLOCK_BYTES));
             let initial = self.checksums.pop_if(|_| !self.length.is_multiple_of(BLOCK_BYTES)).unwrap_or(0);
@@ -157,6 +176,7 @@ impl Extent {
         let start = first_block * BLOCK_BYTES;
         let mut bytes = vec![0; range.end.next_multiple_of(BLOCK_BYTES).min(self.length) - start];
         run_blocking(|| self.spool.open_file()?.read_exact_at(&mut bytes, self.offset + start as u64))?;
+        self.apply_key_stream(start, &mut bytes);
         let mut blocks = bytes.chunks(BLOCK_BYTES).zip(&self.checksums[first_block..]);
         if blocks.any(|(block, checksum)| crc32fast::hash(block) != *checksum) {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "a block of the spool has a wrong checksum"));
@@ -209,11 +229,24 @@ mod tests {
     }
 
     #[test]
+    fn file_has_no_plaintext_and_equal_extents_differ() {
+        let (spool, mut stored) = (create_spool(1 << 20), [0; 2_000]);
+        let _extents = [(); 2].map(|()| {
+            let mut extent = spool.allocate_extent(1_000).unwrap();
+            extent.append_bytes(&[7; 1_000]).unwrap();
+            extent
+        });
+        spool.open_file().unwrap().read_exact_at(&mut stored, 0).unwrap();
+        assert!(!stored.windows(16).any(|window| window == [7; 16]));
+        assert_ne!(stored[..1_000], stored[1_000..]);
+    }
+
+    #[test]
     fn damaged_block_is_an_error_and_a_short_disk_gives_no_extent() {
         let spool = create_spool(1 << 20);
         let mut extent = spool.allocate_extent(100).unwrap();
         extent.append_bytes(&[7; 100]).unwrap();
-        spool.open_file().unwrap().write_all_at(&[8], 50).unwrap();
+        spool.open_file().unwrap().write_all_at(&[8; 16], 50).unwrap();
         assert_eq!(extent.read_range(0..10).unwrap_err().kind(), io::ErrorKind::InvalidData);
         spool.set_spare_disk_bytes(150);
         assert!(spool.allocate_extent(100).is_none());

@@ -101,3 +101,6 @@ Not tried: pacing those handovers, and a limit for the whole cluster on returns.
 **The question for several machines: which rule starts the needless transfers, and where do the slowest gate requests wait?** The
 figures that a node now logs at a handover answer the first. One machine has no tunnel and no steal time, and relayed sessions get no delay there.
 A third of the million is the smallest size that has shown the waits. After the changes, the question is whether the million meets the targets.
+
+A second run of the million had machines that lost 60% of their time to other guests, and its load generator lagged. So the
+question remains for the code with paced restarts, and gets one more run.

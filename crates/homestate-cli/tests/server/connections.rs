@@ -197,6 +197,20 @@ async fn an_idle_device_in_the_foreground_leaves_a_paused_node() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_session_has_its_address_before_its_welcome() {
+    let mut cluster = Cluster::start().await;
+    let household = cluster.create_household().await;
+    let phone = create_device(&cluster, 1, household, 1);
+    [2, 3].into_iter().for_each(|node| cluster.processes.kill_node(node).unwrap());
+    phone.device.start_background_sync();
+    wait_until("the session waits for a quorum", async || {
+        let state = phone.device.get_sync_state();
+        state.phase == ConnectionPhase::Connecting && state.address.is_some()
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_device_in_the_background_gets_writes_and_no_heartbeats() {
     let cluster = Cluster::start().await;
     let household = cluster.create_household().await;

@@ -170,6 +170,7 @@ impl Driver<'_> {
     async fn run_session(&mut self, link: &mut Link) -> Result<SessionEnd> {
         self.calls.retain(|call| !call.reply.is_closed());
         self.submit_calls(link, 0);
+        self.context.update_sync_state(|state| state.address = Some(link.address.clone()));
         let mut standbys = Standbys::new(self.context, &link.address);
         link.set_application_state(*self.application_states.borrow_and_update());
         loop {
@@ -248,7 +249,6 @@ impl Driver<'_> {
                         .update_route(|route| route.record_welcome(&link.address, standbys.leader_hint.as_deref()));
                     self.context.update_sync_state(|state| {
                         (state.phase, state.target_position) = (ConnectionPhase::Syncing, head);
-                        state.address = Some(link.address.clone());
                     });
                 }
                 Event::Synchronized => {

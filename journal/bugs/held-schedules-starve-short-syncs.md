@@ -8,7 +8,7 @@
 
 **Fix.** `RepetitionFilter` (`action/session/repetitions.rs`) derives that from the stored cause and the replica, in every session. It replaces four kinds of wait. An action that the replica shows waiting at the gate is not sent, nor one for which it shows no room. One whose hold the download has not reached follows all others.
 
-**Siblings.** Approvals, `fresh_from`, dependencies, groups, the outbox. Everything is still resent during a restore hold and by a restored store. A group without room is tried once in each session if any slot is free.
+**Siblings.** Approvals, `fresh_from`, dependencies, groups, the outbox. Everything is still resent during a restore hold and by a restored store.
 
 **Test.** `new_session_sends_neither_the_actions_at_the_gate_nor_those_without_room`, `new_action_precedes_the_held_ones_that_the_replica_does_not_show`.
 

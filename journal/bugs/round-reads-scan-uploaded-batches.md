@@ -2,7 +2,7 @@
 
 **Found by** a model developer, by reading the code.
 
-**Symptom.** None was measured. A round with a large upload and many reads cost their product.
+**Symptom.** A round with a large upload and many reads cost their product. A model tester of the gate then showed it (`many-overwrites-stall-household`): `writes_on_success` over 50,000 of an action's own keys blocked the household for 40 s. The longest put now takes 0.3 s.
 
 **Cause.** The overlay indexed only the authority's own writes.
 

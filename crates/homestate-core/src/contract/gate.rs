@@ -100,8 +100,7 @@ impl GateInput {
     }
 }
 
-/// Reports whether the policy was set after `position`.
-pub fn has_newer_policy(view: &mut dyn ItemView, position: Position) -> Result<bool> {
+fn has_newer_policy(view: &mut dyn ItemView, position: Position) -> Result<bool> {
     Ok(view.get_item(POLICY_KEY)?.versions.iter().any(|live| live.position > Some(position)))
 }
 

@@ -39,6 +39,8 @@ enum GroupResult {
     Refuse(Option<usize>, Cause),
     /// With each action's hold.
     Hold(Vec<(Cause, Condition)>),
+    /// The household has fewer free slots than the group has effects.
+    Full { slot_count: usize },
 }
 
 pub fn build_group_failure(request_id: &str) -> Cause {
@@ -96,6 +98,9 @@ pub(super) fn evaluate_group(context: &mut Context<'_>, input: GateInput) -> Res
     let mut entries = Vec::new();
     match result {
         GroupResult::Hold(holds) => return hold_group(context, evaluations, holds, own_index, waits),
+        GroupResult::Full { slot_count } => {
+            return Ok(GateReply::Full { cause: super::build_full_gate_cause(), position, slot_count });
+        }
         GroupResult::Refuse(fault_index, cause) => {
             let other_cause =
                 fault_index.map_or(cause.clone(), |index| build_group_failure(&members.inputs[index].id.request_id));
@@ -214,8 +219,8 @@ fn check_group(
     let effects = members.inputs.iter().filter(|input| input.content.submission.executor != Executor::None);
     let index = HoldIndex::load(context.transaction)?;
     let conditions = effects.filter(|input| index.get_entry(&input.id).is_none()).map(|_| Condition::Submitter);
-    if hold::find_full_limit(context.transaction, &index, conditions)?.is_some() {
-        return Ok(hold_all(super::build_full_gate_cause(), Condition::Submitter));
+    if let Some((_, slot_count)) = hold::find_full_limit(context.transaction, &index, conditions)? {
+        return Ok(GroupResult::Full { slot_count });
     }
     debit_budgets(context, &members.inputs[0], &Vec::from_iter(submissions))
 }

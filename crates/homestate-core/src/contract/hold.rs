@@ -18,7 +18,7 @@ use super::{
 pub(super) use crate::model::hold_index::{Condition, IndexEntry};
 pub use crate::model::hold_index::{HoldIndex, MAX_HELD_ACTIONS, MAX_HELD_PER_MEMBER};
 use crate::{
-    DeviceId, Principal, Result, escrow,
+    DeviceId, Position, Principal, Result, escrow, membership,
     model::{hold_index::INDEX_KEY, predecessors::MAX_PREDECESSORS, record::select_records},
     request::Context,
     system::{self, SystemKey},
@@ -108,6 +108,15 @@ pub fn count_free_schedule_slots(view: &mut dyn ItemView, member: &str) -> Resul
     HoldIndex::load(view)?.count_free_slots(view, Condition::for_schedule(member, 0)?)
 }
 
+/// Returns the position of the last change of the policy or removal of a device. Either may decide an action without a slot.
+pub fn find_last_rule_position(view: &mut dyn ItemView) -> Result<Position> {
+    let mut position = view.get_versions(super::POLICY_KEY)?.versions.iter().filter_map(|live| live.position).max();
+    for device in membership::list_removed_devices(view)? {
+        position = position.max(membership::find_removal_position(view, device)?);
+    }
+    Ok(position.unwrap_or(0))
+}
+
 /// What the actions in `depends_on` mean for a dependent that has no slot at the gate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum DependencyState {
@@ -170,11 +179,12 @@ pub(super) struct PlannedHold<'a> {
 
 /// Returns the answer if the gate cannot hold all of `holds`. Its cause names the limit that has no room.
 pub(super) fn find_full_reply(view: &mut dyn ItemView, holds: &[PlannedHold<'_>]) -> Result<Option<GateReply>> {
-    let Some(cause) = find_full_cause(view, holds)? else { return Ok(None) };
-    Ok(Some(GateReply::Full { cause, position: view.get_knowledge()?.cursor.position }))
+    let Some((cause, slot_count)) = find_full_cause(view, holds)? else { return Ok(None) };
+    Ok(Some(GateReply::Full { cause, position: view.get_knowledge()?.cursor.position, slot_count }))
 }
 
-fn find_full_cause(view: &mut dyn ItemView, holds: &[PlannedHold<'_>]) -> Result<Option<Cause>> {
+/// Also returns the number of slots that are needed.
+fn find_full_cause(view: &mut dyn ItemView, holds: &[PlannedHold<'_>]) -> Result<Option<(Cause, usize)>> {
     let index = HoldIndex::load(view)?;
     let holds = Vec::from_iter(holds.iter().filter(|hold| index.get_entry(hold.id).is_none()));
     let mut dependents = holds.iter().filter(|hold| hold.condition == Condition::Dependencies).peekable();
@@ -183,30 +193,32 @@ fn find_full_cause(view: &mut dyn ItemView, holds: &[PlannedHold<'_>]) -> Result
         if let Some(submission) = hold.submission
             && get_dependency_state(view, hold.id.device, submission)? == DependencyState::Missing
         {
-            return Ok(Some(build_missing_dependency_cause()));
+            let slot_count = holds.iter().filter(|hold| hold.condition.get_member_limit().is_none()).count();
+            return Ok(Some((build_missing_dependency_cause(), slot_count)));
         }
     }
-    let Some(condition) = find_full_limit(view, &index, holds.iter().map(|hold| hold.condition))? else {
+    let Some((condition, slot_count)) = find_full_limit(view, &index, holds.iter().map(|hold| hold.condition))? else {
         return Ok(None);
     };
     // The end of these conditions lets an action commit without a slot.
     let is_temporary = |hold: &&&PlannedHold<'_>| {
         matches!(hold.condition, Condition::Suspension { .. } | Condition::Recall { .. } | Condition::OutboxRoom)
     };
-    Ok(Some(match condition {
+    let cause = match condition {
         Condition::Approval { .. } => build_full_approvals_cause(),
         Condition::Schedule { .. } => build_full_schedules_cause(),
         _ if has_dependent => build_full_dependents_cause(),
         _ => holds.iter().find(is_temporary).map_or_else(super::build_full_gate_cause, |hold| hold.cause.clone()),
-    }))
+    };
+    Ok(Some((cause, slot_count)))
 }
 
-/// Returns one of `conditions` whose limit has no room for a new entry with each of them.
+/// Returns one of `conditions` whose limit has no room for a new entry with each of them, and the number of those.
 pub(super) fn find_full_limit(
     view: &mut dyn ItemView,
     index: &HoldIndex,
     conditions: impl Iterator<Item = Condition>,
-) -> Result<Option<Condition>> {
+) -> Result<Option<(Condition, usize)>> {
     let mut needs = BTreeMap::new();
     for condition in conditions {
         needs.entry(condition.get_member_limit()).or_insert((condition, 0)).1 += 1;
@@ -214,7 +226,7 @@ pub(super) fn find_full_limit(
     // The members' limits precede the household's.
     for (condition, count) in needs.into_values().rev() {
         if count > index.count_free_slots(view, condition)? {
-            return Ok(Some(condition));
+            return Ok(Some((condition, count)));
         }
     }
     Ok(None)

@@ -42,14 +42,14 @@ pub use self::{
         have_stores_coexisted, record_store_sync,
     },
     erasure::{ERASED_READ_DETAIL, ErasedRange, check_erasure_permission, find_erasure_cause, is_in_deleted_scope},
-    gate::{has_newer_policy, has_outdated_executor},
+    gate::has_outdated_executor,
     group::build_group_failure,
     hidden_changes::list_related_actions,
     hold::{
         DependencyState, HoldIndex, MAX_HELD_ACTIONS, MAX_HELD_PER_MEMBER, SCHEDULE_MARKER_KEY,
         build_full_approvals_cause, build_full_dependents_cause, build_full_schedules_cause,
         build_missing_content_cause, build_missing_dependency_cause, count_free_approval_slots, count_free_hold_slots,
-        count_free_schedule_slots, get_dependency_state, get_held_submission,
+        count_free_schedule_slots, find_last_rule_position, get_dependency_state, get_held_submission,
     },
     listing::query_actions,
     local::{

@@ -281,5 +281,7 @@ pub enum GateReply {
     Full {
         cause: Cause,
         position: Position,
+        /// The slots that the request needs under the limit that `cause` names.
+        slot_count: usize,
     },
 }

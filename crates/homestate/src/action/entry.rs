@@ -6,13 +6,14 @@ use std::{
 };
 
 use homestate_core::{
-    DeviceId, Version,
+    DeviceId, Position, Version,
     contract::{
-        ActionId, ActionRecord, ActionState, ActionStatus, Executor, Submission, get_kind_policy, get_record,
-        has_reported_writes, is_same_content,
+        ActionId, ActionRecord, ActionState, ActionStatus, ContentHash, Executor, Submission, get_kind_policy,
+        get_record, has_reported_writes, is_same_content,
     },
     escrow::HolderId,
     item::PreparedWrite,
+    restore::get_restore_position,
     sync::SendDeadline,
 };
 use serde::{Deserialize, Serialize};
@@ -27,6 +28,8 @@ const HELD_PREFIX: &str = "action/held/";
 const DECIDED_PREFIX: &str = "action/decided/";
 /// Exists if the caller named no executor. It has the action's content hash, because ids are reused.
 const DEFAULT_EXECUTOR_PREFIX: &str = "action/default-executor/";
+/// Has the [`Shortage`], with the content hash.
+const SHORTAGE_PREFIX: &str = "action/shortage/";
 const MAX_SENDERS: usize = 8;
 
 /// A moment on this device, from which an age can be computed in any later boot.
@@ -86,6 +89,15 @@ pub(super) enum SendRestriction {
     Inherited { original: HolderId },
 }
 
+/// The gate's last answer that it has no room for an action.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Shortage {
+    pub position: Position,
+    pub slot_count: usize,
+    /// The replica's [`get_restore_position`]. After another restore `position` may be of a lost log.
+    pub restore_position: Option<Position>,
+}
+
 /// A caller that keeps its identity across restarts.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(super) enum Submitter {
@@ -143,6 +155,7 @@ pub(super) struct Entry {
     pub is_live: bool,
     /// The gate holds it without the payload that an approver must see, so the session sends it again.
     pub owes_payload: bool,
+    pub shortage: Option<Box<Shortage>>,
     /// `Some(true)` from a wait for the handler's capacity until the gate's answer, and `Some(false)` afterwards.
     pub awaits_capacity: Option<bool>,
     /// Present if it must not be held unsent, until its release is durable.
@@ -186,6 +199,10 @@ impl Entry {
             entries.extend(entry.map(|entry| Self { submitter, ..entry }));
         }
         for entry in &mut entries {
+            let shortage =
+                transaction.read_document::<(ContentHash, _)>(&build_document_name(SHORTAGE_PREFIX, entry.id))?;
+            entry.shortage =
+                shortage.filter(|(hash, _)| *hash == entry.submission.content_hash).map(|(_, shortage)| shortage);
             let name = build_document_name(DEFAULT_EXECUTOR_PREFIX, entry.id);
             entry.has_default_executor = transaction.read_document(&name)? == Some(entry.submission.content_hash);
         }
@@ -244,6 +261,7 @@ impl Entry {
             revision: 0,
             is_live: false,
             owes_payload: false,
+            shortage: None,
             awaits_capacity: None,
             send_deadline: None,
             permit_request: Weak::new(),
@@ -319,6 +337,19 @@ impl Entry {
         self.submission.writes.retain(|write| !is_erased(&write.key));
         self.submission.extension.writes_on_success.retain(|write| !is_erased(&write.key));
         self.save_content(transaction)
+    }
+
+    /// Records that the gate lacked `slot_count` slots at `position`.
+    pub fn record_shortage(
+        &mut self,
+        transaction: &mut StoreTransaction<'_>,
+        position: Position,
+        slot_count: usize,
+    ) -> Result<()> {
+        let shortage = Shortage { position, slot_count, restore_position: get_restore_position(transaction)? };
+        self.shortage = Some(shortage.into());
+        transaction
+            .write_document(&build_document_name(SHORTAGE_PREFIX, self.id), &(self.submission.content_hash, shortage))
     }
 
     /// Returns the id of its group while that is undecided.
@@ -409,6 +440,9 @@ impl Entry {
     }
 
     pub fn delete(&self, transaction: &StoreTransaction<'_>) -> Result<()> {
+        if self.shortage.is_some() {
+            transaction.delete_document(&build_document_name(SHORTAGE_PREFIX, self.id))?;
+        }
         transaction.delete_document(&build_document_name(DEFAULT_EXECUTOR_PREFIX, self.id))?;
         transaction.delete_document(&self.progress.build_document_name(self.id))?;
         transaction.delete_document(&build_document_name(CONTENT_PREFIX, self.id))

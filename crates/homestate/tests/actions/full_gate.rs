@@ -286,3 +286,54 @@ fn decision_on_a_held_action_is_requested_ahead_of_a_long_download() {
     assert_committed(&world.get_status(PHONE, "trip"));
     assert!(world.get_store(PHONE).get("note/0").unwrap().item.is_absent());
 }
+
+#[test]
+fn action_without_a_slot_is_refused_when_its_awaited_device_is_removed() {
+    for is_connected in [false, true] {
+        let mut world = World::create_with_devices(4);
+        fill_gate(&mut world);
+        world.connect(PHONE);
+        let action = Action { fresh_from: vec![get_device_id(3)], ..Action::new("trip", "book") };
+        assert_held(&world.submit(PHONE, action), Reason::QueueFull);
+        if !is_connected {
+            world.restart_device(PHONE);
+        }
+        world.change_membership(homestate_core::membership::Request::RemoveDevice { device: get_device_id(3) });
+        if is_connected {
+            world.deliver_messages()
+        } else {
+            world.sync(PHONE)
+        }
+        assert_refused(&world.get_status(PHONE, "trip"), Reason::Policy);
+    }
+}
+
+#[test]
+fn new_policy_repeats_the_actions_without_a_slot_in_one_session_only() {
+    let mut world = World::create();
+    fill_gate(&mut world);
+    world.submit_and_sync(PHONE, build_waiting_action("trip"));
+    world.send_request(Request::SetPolicy(serde_json::from_str(r#"{"kinds": {"*": {}}}"#).unwrap())).unwrap();
+    assert_eq!(list_sent_actions(&mut world, PHONE), ["trip"]);
+    assert!(list_sent_actions(&mut world, PHONE).is_empty());
+}
+
+#[test]
+fn group_is_sent_again_when_its_effects_fit_and_not_before() {
+    let mut world = World::create();
+    fill_gate(&mut world);
+    let build_action = |index: usize| {
+        let executor = if index < 2 { Executor::Device } else { Executor::None };
+        Action { executor, ..Action::new(format!("step-{index}"), "book") }
+    };
+    let group = ActionGroup { group_id: "trip".into(), actions: (0..10).map(build_action).collect() };
+    world.get_store(PHONE).submit_group(group).unwrap();
+    world.sync(PHONE);
+    world.get_store(LAPTOP).cancel_action("held-0").unwrap();
+    world.deliver_messages();
+    assert!(list_sent_actions(&mut world, PHONE).is_empty());
+    world.connect(PHONE);
+    world.get_store(LAPTOP).cancel_action("held-1").unwrap();
+    world.deliver_messages();
+    assert_eq!(world.effects.len(), 2);
+}

@@ -542,7 +542,8 @@ impl ActionSession {
                 let get_deadline_ms = |delay_ms: u64| delay_ms.saturating_add(now_ms + DECISION_MARGIN_MS);
                 Wait::Decision { deadline_ms: decision_delay_ms.map(get_deadline_ms) }
             }
-            GateReply::Full { cause, position } => {
+            GateReply::Full { cause, position, slot_count } => {
+                entry.record_shortage(step.transaction, position, slot_count)?;
                 let answer = FullAnswer { position, sent_at_ms: request.sent_at.uptime_ms };
                 self.full_answers.insert(request_id.clone(), answer);
                 // The replica shows neither the end of a recall nor the gate's time.

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use homestate_core::{
     Position,
     contract::{self, Cause, DependencyState, HoldIndex, Reason},
+    restore,
 };
 use rustc_hash::FxHashSet;
 use xxhash_rust::xxh3::xxh3_64;
@@ -62,7 +63,8 @@ pub(super) struct RepetitionFilter {
     causes: Vec<(Cause, Limit)>,
     index: Option<(HoldIndex, FxHashSet<u64>)>,
     free_counts: BTreeMap<Limit, usize>,
-    has_newer_policy: BTreeMap<Position, bool>,
+    /// [`contract::find_last_rule_position`] and [`restore::get_restore_position`].
+    change_positions: Option<(Position, Option<Position>)>,
     /// The [`Entry::request_id_hash`] of each action that stays without a slot, so that its dependents need no read.
     unsent_hashes: FxHashSet<u64>,
     /// The uptime at which the first of those is due or expires.
@@ -71,7 +73,7 @@ pub(super) struct RepetitionFilter {
 
 impl RepetitionFilter {
     pub fn new(cursor_position: Position, head: Position, in_flight_count: usize, is_restore_held: bool) -> Self {
-        let (causes, index, free_counts, has_newer_policy, unsent_hashes, deadline_ms) = Default::default();
+        let (causes, index, free_counts, change_positions, unsent_hashes, deadline_ms) = Default::default();
         Self {
             cursor_position,
             has_long_download: head.saturating_sub(cursor_position) > MAX_AWAITED_WRITES,
@@ -80,7 +82,7 @@ impl RepetitionFilter {
             causes,
             index,
             free_counts,
-            has_newer_policy,
+            change_positions,
             unsent_hashes,
             deadline_ms,
         }
@@ -204,11 +206,19 @@ impl RepetitionFilter {
         if answer.is_some_and(|answer| self.cursor_position <= answer.position) {
             return Ok(Repetition::Unnecessary);
         }
-        let mut dependencies =
-            members.clone().flat_map(|entry| &entry.submission.extension.relations.depends_on).peekable();
-        let has_dependencies = dependencies.peek().is_some();
-        let (member_count, mut state) = (members.clone().count(), DependencyState::Ended);
-        if limit == Limit::Dependents || (limit == Limit::Household && answer.is_none()) {
+        let (rule_position, restore_position) = match self.change_positions {
+            Some(positions) => positions,
+            None => *self.change_positions.insert((
+                contract::find_last_rule_position(step.transaction)?,
+                restore::get_restore_position(step.transaction)?,
+            )),
+        };
+        // An answer to 0.4.0, or a hold that the download has not reached, has left none.
+        let shortage = leader.shortage.as_deref().filter(|shortage| shortage.restore_position == restore_position);
+        let slot_count = shortage.map_or_else(|| members.clone().count(), |shortage| shortage.slot_count);
+        let mut dependencies = members.clone().flat_map(|entry| &entry.submission.extension.relations.depends_on);
+        let mut state = DependencyState::Ended;
+        if limit == Limit::Dependents {
             // With several dependencies another one may have failed.
             if let (Some(request_id), None) = (dependencies.next(), dependencies.next())
                 && self.unsent_hashes.contains(&xxh3_64(request_id.as_bytes()))
@@ -227,30 +237,17 @@ impl RepetitionFilter {
         let is_due = match limit {
             Limit::Dependents if state != DependencyState::Unfinished => state == DependencyState::Ended,
             Limit::Restore if !self.is_restore_held => true,
-            Limit::Outbox if self.take_slots(step, Limit::Outbox, member_count)? => true,
-            Limit::Approvals | Limit::Schedules => self.take_slots(step, limit, member_count)?,
-            _ => self.take_slots(step, Limit::Household, member_count)?,
+            Limit::Outbox if self.take_slots(step, Limit::Outbox, 1)? => true,
+            Limit::Approvals | Limit::Schedules => self.take_slots(step, limit, slot_count)?,
+            _ => self.take_slots(step, Limit::Household, slot_count)?,
         };
         if is_due {
             return Ok(Repetition::Due);
         }
-        let position = answer.map_or(leader.submission.cursor.position, |answer| answer.position);
-        let has_newer_policy = match self.has_newer_policy.get(&position) {
-            Some(is_newer) => *is_newer,
-            None => contract::has_newer_policy(step.transaction, position)?,
-        };
-        self.has_newer_policy.insert(position, has_newer_policy);
-        // The stored cause does not show that a group needs fewer slots than it has actions. Nor does one of 0.4.0 show a
-        // wait for dependencies. So each session tries those once.
-        let slot_limit = if matches!(limit, Limit::Approvals | Limit::Schedules) { limit } else { Limit::Household };
-        let may_fit = answer.is_none()
-            && ((member_count > 1
-                && state != DependencyState::Missing
-                && *self.load_free_count(step, slot_limit)? > 0)
-                || (has_dependencies && limit == Limit::Household && state == DependencyState::Ended));
-        // The gate checks the policy only once a schedule is due, and after a restore hold.
-        let is_policy_relevant = has_newer_policy && !matches!(limit, Limit::Schedules | Limit::Restore);
-        Ok(if may_fit || is_policy_relevant { Repetition::Deferred } else { Repetition::Unnecessary })
+        // The gate checks the rules only once a schedule is due, and after a restore hold.
+        let has_rules = !matches!(limit, Limit::Schedules | Limit::Restore);
+        let is_unchanged = shortage.is_some_and(|shortage| !has_rules || rule_position <= shortage.position);
+        Ok(if is_unchanged { Repetition::Unnecessary } else { Repetition::Deferred })
     }
 
     fn take_slots(&mut self, step: &mut Step<'_, '_>, limit: Limit, slot_count: usize) -> Result<bool> {

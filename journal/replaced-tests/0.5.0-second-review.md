@@ -1,7 +1,7 @@
 # Second review of the tests that 0.5.0 replaces
 
 A model that wrote none of these changes read every change to an existing test, to the checker and to the simulator's checks from b45489b7 to
-b3b8ac2c. [The first review](0.5.0-review.md) has the earlier ones.
+6ed73056. [The first review](0.5.0-review.md) has the earlier ones.
 
 ## Wider than their limits, and tightened
 
@@ -34,18 +34,21 @@ returns it. That exemption is older. If a write has no holder left, a replica ma
 Two open seeds had no expected failure, and now have `current-read-is-refused-as-stale`. The seed of `recreated-scope-has-two-keys` no longer
 fails, without a fix, so that script shows nothing.
 
+Seed 2700002453 with `--all-features --add-kinds leaves,erasure,archive-gap,restore-cycle,device-damage` passes on 26e3d3cc. On b3b8ac2c with this
+review's changes it fails with `no action has request_id "16"`. It is not traced, and may be a regression.
+
 ## Other changes
 
 | Test or check | Listed | Verdict |
 |---|---|---|
 | `workloads/storm-million.toml`: 165 s for 135 s | **No** | **Workload changed.** The faults and limits are the same. The run is longer, to include the region's return, so its percentiles are not comparable with earlier runs |
 | The fleet runner paces the light households' first connections, and its light devices follow the new dial policy | **No** | **Workload changed,** before 0 s and as the product did. No criterion changed |
-| `slow_links_and_hung_or_full_disks_lose_nothing_and_heal` | Yes | Its timeout starts later. The test is new, and the delay is the injected fault's |
-| Three overload tests with `max_spool_bytes = 0` | Yes | The same assertions, with another setup. None of the three now runs with the default |
+| `slow_links_and_hung_or_full_disks_lose_nothing_and_heal` | Yes | Looser: its wait for queued tasks had no bound. It now allows 70 s for each shard, the map and one sync, and seeds 0 to 19 and 300 to 339 pass. A redundant installation within that bound is not detected |
+| Three overload tests with `max_spool_bytes = 0` | Yes | The same assertions, with another setup. **Open:** none of the three now runs with the default |
 | `find_originals` | Yes | It trusts the authority's record of a copy. The checker still checks the copy as its original |
 | `add_repair`, and the repeated removals | Yes | Within their reasons |
 | `find_acceptance`, `upgrade.py`, the first `DeviceRemoved` of a device, `acknowledged_hello_completes_its_handshake`, `only_the_approval_token_approves_or_drops_the_rule` | **No** | Stricter |
 | The tests of formats | **No** | As strict, and they add 0.4.0 |
 | `record_decodes_as_its_prefix_and_lists_the_last_actors` | **No** | Stricter: its replacement requires every actor |
 | The leaves' tests, `lost_commit_does_not_run_again_however_many_followed_it` | Yes | Stricter |
-| `demoted_node_that_returns_replaces_no_lost_voter`, the count of a `get`'s syncs, the revoked token over HTTP/2, the three tests of damage, `restore-fails-after-node-replacement` | Yes | As strict |
+| `demoted_node_that_returns_replaces_no_lost_voter`, the count of a `get`'s syncs, the tests of the handshake queue (its order is reversed on purpose), the revoked token over HTTP/2, the three tests of damage, `restore-fails-after-node-replacement` | Yes | As strict |

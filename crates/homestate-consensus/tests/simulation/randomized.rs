@@ -189,7 +189,11 @@ fn run_slow_fault_seed(seed: u64) -> World {
             world.run_for(delay_ms);
         }
         end_faults(&mut world);
+        let end_ms = world.now_ms;
         world.wait_for_started_tasks();
+        // One slow installation for each shard and for the map, and one slow sync.
+        let (wait_ms, max_wait_ms) = (world.now_ms - end_ms, (u64::from(world.map.shard_count) + 2) * 70_000);
+        assert!(wait_ms <= max_wait_ms, "the queued tasks took {wait_ms} ms, above {max_wait_ms} ms");
         world.wait_until_settled();
         (0..world.map.shard_count).for_each(|shard| _ = world.commit_entry(shard, 8));
         world.check_convergence();

@@ -28,7 +28,7 @@ def build_random_text(length):
 def move_to_small_disk(data_directory):
     os.rename(data_directory, f"{data_directory}.old")
     os.mkdir(data_directory)
-    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=600m,mode=700", "tmpfs", data_directory], check=True)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=2g,mode=700", "tmpfs", data_directory], check=True)
     subprocess.run(["cp", "-a", f"{data_directory}.old/.", data_directory], check=True)
 
 

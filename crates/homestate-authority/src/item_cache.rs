@@ -79,3 +79,34 @@ impl ItemCache {
 fn is_small(item: &Item) -> bool {
     item.iter_values().map(|value| value.len()).sum::<usize>() <= MAX_VALUE_BYTES
 }
+
+#[cfg(test)]
+mod tests {
+    use homestate_core::{
+        DeviceId, EpochId,
+        memory_log::MemoryLog,
+        system::{self, SystemKey},
+        view::ItemView,
+    };
+
+    use crate::overlay::Overlay;
+
+    /// Only a listing would show that the prefix is empty, and it loads each key that the round has written.
+    #[test]
+    fn prefix_that_a_round_has_written_is_listed_only_by_the_next_round() {
+        const PREFIX: &str = SystemKey::SuccessWrites.get_prefix();
+        let (mut log, key) = (MemoryLog::default(), format!("{PREFIX}0"));
+        let mut overlay = Overlay::new(&mut log, EpochId(1), 0).unwrap();
+        assert!(!overlay.may_have_items(PREFIX).unwrap());
+        overlay.run_transaction(DeviceId::CLOUD, |overlay| system::write_value(overlay, &key, &true)).unwrap();
+        assert!(overlay.may_have_items(PREFIX).unwrap());
+        overlay.run_transaction(DeviceId::CLOUD, |overlay| system::delete_value(overlay, &key)).unwrap();
+        assert!(overlay.may_have_items(PREFIX).unwrap());
+
+        let (cache, append) = (overlay.take_item_cache().unwrap(), overlay.finish().unwrap());
+        assert!(log.apply(&append).unwrap());
+        let mut overlay = Overlay::new(&mut log, EpochId(1), 0).unwrap();
+        overlay.set_item_cache(cache);
+        assert!(!overlay.may_have_items(PREFIX).unwrap());
+    }
+}

@@ -78,6 +78,8 @@ pub(super) struct Overlay<'a> {
     /// The values of the system writes that this round has ingested, so that no read decompresses an upload again.
     pub system_values: FxHashMap<Version, Bytes>,
     item_cache: ItemCache,
+    /// The prefixes under which [`ItemView::may_have_items`] has found a write of this round.
+    written_prefixes: Vec<&'static str>,
     /// Of the omitted values that were compared, by position, so that a round does not load each for every comparison.
     value_hashes: FxHashMap<Option<Position>, u64>,
     epoch: EpochId,
@@ -107,6 +109,7 @@ impl<'a> Overlay<'a> {
             purge_horizon: 0,
             system_values: FxHashMap::default(),
             item_cache: ItemCache::default(),
+            written_prefixes: Vec::new(),
             value_hashes: FxHashMap::default(),
             epoch,
             committed_head,
@@ -483,6 +486,14 @@ impl ItemView for Overlay<'_> {
             debug_assert_eq!(is_present, !self.list_items(prefix, None, 1)?.is_empty(), "the cache of {prefix:?}");
             return Ok(is_present);
         }
+        // A listing loads each key that the round has written, and the next write under `prefix` would outdate it.
+        if self.written_prefixes.contains(&prefix) {
+            return Ok(true);
+        }
+        if !self.find_pending_keys(prefix, None).is_empty() {
+            self.written_prefixes.push(prefix);
+            return Ok(true);
+        }
         let is_present = !self.list_items(prefix, None, 1)?.is_empty();
         self.item_cache.set_presence(prefix, is_present);
         Ok(is_present)
@@ -493,7 +504,11 @@ impl ItemView for Overlay<'_> {
         let pending_keys = self.find_pending_keys(prefix, after_key);
         let mut items = self.log.list_items(prefix, after_key, limit.saturating_add(pending_keys.len()))?;
         items.retain(|item| !pending_keys.contains(&item.key));
+        let max_count = items.len().saturating_add(limit);
         for key in &pending_keys {
+            if items.len() == max_count {
+                break;
+            }
             items.extend(Some(self.get_item(key)?).filter(|item| !item.is_absent()));
         }
         items.sort_unstable_by(|left, right| left.key.cmp(&right.key));

@@ -216,11 +216,13 @@ pub(super) fn resume_outcome(
         return Ok(());
     }
     // A device's backlog has thousands of these. They write no item, so no report can change what remains to be done.
-    let is_settled_by_device = relations.is_empty()
+    let is_settled_by_device = relations.group.is_none()
         && record.decided_at_ms.is_none()
         && (record.get_commit().is_some_and(Commit::is_void)
             || !has_unapplied_success_writes(context.transaction, id)?);
-    let condition = match find_suspension(context, id.device)?.filter(|_| !is_settled_by_device) {
+    let condition = match find_suspension(context, id.device)? {
+        // An entry rewrites the whole index, so even a full round settles these.
+        _ if is_settled_by_device => None,
         Some(cause) => Some(Condition::for_suspension(&cause)?),
         None => (!has_capacity).then_some(Condition::Submitter),
     };

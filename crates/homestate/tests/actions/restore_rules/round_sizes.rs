@@ -192,3 +192,29 @@ fn offline_commits_with_success_writes_take_no_entry_of_the_hold_index() {
         assert_eq!(world.get_store(LAPTOP).list("log/").unwrap().items.len(), expected_count);
     }
 }
+
+#[test]
+fn offline_commits_take_no_entry_of_the_hold_index_in_a_full_round_or_for_a_dependency() {
+    for (max_round_bytes, has_dependency) in [(1, false), (4 << 20, true)] {
+        let mut world = ArchivedWorld::create();
+        world.effect_outcome = Some(Outcome::Succeeded);
+        for index in 0..40_u32 {
+            let action = Action {
+                executor: Executor::Device,
+                writes_on_success: crate::sequences::build_writes(&format!("log/{index}"), "on"),
+                depends_on: Vec::from_iter(index.checked_sub(1).filter(|_| has_dependency).map(|id| id.to_string())),
+                ..Action::new(index.to_string(), "timer")
+            };
+            assert_eq!(world.submit(PHONE, action).outcome, Some(Outcome::Succeeded));
+        }
+        world.restore();
+        world.authority.set_max_round_bytes(max_round_bytes);
+        world.sync(PHONE);
+        assert!(restore::get_awaited_devices(&mut world.log).unwrap().is_some());
+        assert_eq!(world.log.list_items("log/", None, usize::MAX).unwrap().len(), 40);
+        let index = world.log.get_item(homestate_core::system::SystemKey::Holds.get_key()).unwrap();
+        assert!(index.is_absent(), "max_round_bytes {max_round_bytes}, has_dependency {has_dependency}");
+        world.sync_all();
+        assert_eq!(world.get_store(LAPTOP).list("log/").unwrap().items.len(), 40);
+    }
+}

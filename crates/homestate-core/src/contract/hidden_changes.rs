@@ -45,7 +45,7 @@ impl Reader {
 
     /// Reports whether the exempt `write` has, directly or through other exempt ones, superseded a write that `read` had not
     /// seen. Without evidence it has, unless the scan of the log would have found that write. `is_read_gone` says that `read`
-    /// is of a key, and that none of its versions is live.
+    /// is of a key, and that no live version is or succeeds one of its versions.
     fn may_have_missed_write(
         &self,
         (read, is_read_gone): (&Read, bool),
@@ -78,6 +78,19 @@ impl Reader {
         }
         !is_proven && !self.is_log_complete
     }
+}
+
+/// Reports whether `write` is one of `versions`, or `evidence` shows that it has directly or indirectly superseded one.
+fn descends_from(write: Version, versions: &[Version], evidence: &[Replacements]) -> bool {
+    let (mut pending, mut visited) = (vec![write], FxHashSet::default());
+    while let Some(write) = pending.pop() {
+        if versions.contains(&write) {
+            return true;
+        }
+        let replaced = evidence.iter().find_map(|all| all.find_replaced(write)).into_iter().flatten();
+        pending.extend(replaced.map(|replaced| replaced.version).filter(|version| visited.insert(*version)));
+    }
+    false
 }
 
 /// Returns the keys of `reads` that are stale although their live versions are `exempt`, as those of `depends_on` are.
@@ -127,7 +140,7 @@ pub(super) fn find_hidden_changes(
         let is_stale = item.versions.iter().filter(|live| versions.contains(&live.version)).any(|live| {
             reads_by_selector.iter_groups(&key).flatten().any(|(read, reader)| {
                 let is_read_gone = matches!(&read.selector, Selector::Key { versions, .. }
-                    if !item.versions.iter().any(|live| versions.contains(&live.version)));
+                    if !item.versions.iter().any(|live| descends_from(live.version, versions, &evidence)));
                 let is_erased = is_read_gone && erasures.covers(&key, get_start(reader));
                 !reader.has_seen(read, live.version, live.position.filter(|_| reader.is_logged))
                     && (is_erased

@@ -158,3 +158,31 @@ fn purged_delete_before_a_dependency_makes_the_read_stale() {
         assert_refused(&world.submit_and_sync(LAPTOP, dependent), Reason::StaleRead);
     }
 }
+
+/// The scheduled write supersedes only the version that the other dependency has superseded before it.
+#[test]
+fn dependency_that_replaces_nothing_beside_a_successor_of_the_read_hides_no_change() {
+    for is_deleted in [false, true] {
+        let mut world = World::create();
+        world.get_store(LAPTOP).put("trip/9", "planned").unwrap();
+        world.sync_all();
+        let reads = vec![world.get_store(LAPTOP).get("trip/9").unwrap().token];
+        let build_action = |id| Action { writes: build_writes("trip/9", id), ..Action::new(id, "book") };
+        let not_before = Some(Timestamp(world.now_ms + 3000));
+        world.submit_and_sync(LAPTOP, Action { not_before, ..build_action("scheduled") });
+        assert_committed(&world.submit_and_sync(LAPTOP, build_action("reserve")));
+        if is_deleted {
+            world.sync(PHONE);
+            world.get_store(PHONE).delete("trip/9").unwrap();
+            world.log.retained_tombstone_count = Some(0);
+            (0..3).for_each(|_| compact_replicas(&mut world));
+        }
+        world.advance_time(4000);
+        world.put_from_cloud("diary", "entry");
+        compact_replicas(&mut world);
+        assert_committed(&get_logged_status(&mut world, "scheduled"));
+        let depends_on = vec!["reserve".into(), "scheduled".into()];
+        let dependent = Action { reads, depends_on, accept_conflicts: true, ..Action::new("pay", "book") };
+        assert_eq!(world.submit_and_sync(LAPTOP, dependent).reason, is_deleted.then_some(Reason::StaleRead));
+    }
+}

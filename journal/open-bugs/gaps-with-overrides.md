@@ -17,9 +17,9 @@ on af2300c3.
 
 | Seed | Finding |
 |---|---|
-| 2700002065 | Two full replicas list different items of a private scope. A gap lost its key, and after an override the repeated request created it under the same id with another key. Each replica probably keeps the key that it got first |
-| 2700002399 | The checker's, probably: a read of a lost log is stale, and the history omits the reads of a family action |
-| 2700002033 | In the scenario of `--contracts`, an action is refused for a current read. It has no restore, and is not traced |
+| 2700002065 | [Fixed](../bugs/recreated-scope-has-two-keys.md) |
+| 2700002033 | [Fixed](../bugs/concurrent-dependencies-refuse-current-read.md). It has no restore |
+| 2700002399 | Open: `current-read-is-refused-as-stale`. A gap loses the commit of action 66, whose submitter never learns of it. Its write returns without its record, probably in a leaf's report. After an override the gate decides the action again, and that write makes its read stale. So a refused action's write is visible |
 
 On 26e3d3cc, 5 of those 400 seeds fail. 2700002065 passes there, without a fix. With `removal,enrollment,old-cluster` added to the kinds of the
 first paragraph, 2 of 600 seeds from 4600000000 fail. None of these is traced, so each may be the simulator's fault.
@@ -28,5 +28,6 @@ first paragraph, 2 of 600 seeds from 4600000000 fail. None of these is traced, s
 |---|---|
 | 2700002168, 4600000377 | A read or a final state shows a superseded put. Both fail on b45489b7 too |
 | 4600000374 | A sync never ends, after two gaps and the repeated removals of both first devices |
-| 2700002077 | As 2700002399 |
+| 2700002077 | The message of 2700002399 |
 | 2700002339 | A store of a scope's audience lacks its key |
+| 2700002453 | No action has the request id "16". It is outside those 400 |

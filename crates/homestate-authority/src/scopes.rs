@@ -7,7 +7,7 @@ use homestate_core::{
     Error, Principal, Result,
     erasure::DeletedScope,
     limits::validate_size,
-    membership,
+    membership, restore,
     scope::{self, MAX_SCOPES, Request, Response, ScopeId, ScopeKey, ScopeRecord, StoredScopeKey},
     system::{self, SystemKey},
     view::ItemView,
@@ -54,8 +54,20 @@ impl Evaluator<'_> {
         Ok(Response::Keys(keys))
     }
 
-    fn create_scope(&mut self, principal: &Principal, record: ScopeRecord) -> Result<Response> {
+    /// Returns the id of the scope that a creation with `requested_id` makes. No id gets a second key, although a restore
+    /// may have lost the first.
+    fn resolve_scope_id(&mut self, requested_id: ScopeId) -> Result<ScopeId> {
+        let view = &mut self.overlay;
+        let keeps_id = !requested_id.is_private()
+            || StoredScopeKey::load(view, requested_id)?.is_some()
+            || scope::get_scope(view, requested_id)?.is_some()
+            || DeletedScope::load(view, requested_id)?.is_some();
+        Ok(if keeps_id { requested_id } else { requested_id.derive_for_restore(restore::get_restore_id(view)?) })
+    }
+
+    fn create_scope(&mut self, principal: &Principal, mut record: ScopeRecord) -> Result<Response> {
         record.validate()?;
+        record.id = self.resolve_scope_id(record.id)?;
         if self.household.erasure.has_jobs {
             // This round has started an erasure, which may be of the scope. The sender repeats the request.
             return Ok(Response::KeyStored);

@@ -6,10 +6,23 @@ use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 use sha2::{Digest, Sha256};
 
 use super::{ScopeId, ScopeKey};
+use crate::restore::RestoreId;
 
 pub(super) const TAG_BYTES: usize = 16;
 /// A name's ciphertext shows its length only in multiples of this.
 const NAME_BLOCK_BYTES: usize = 16;
+
+impl ScopeId {
+    /// Returns the id of a private scope whose creation with this id first reaches the log after `restore_id`. The lost log may
+    /// have given this id a key, which devices still have.
+    pub fn derive_for_restore(self, restore_id: RestoreId) -> Self {
+        if restore_id == RestoreId::default() {
+            return self;
+        }
+        let hash = Sha256::digest(format!("{self}/{}/{}", restore_id.generation.0, restore_id.rollback_count));
+        Self::new(u64::from_le_bytes(std::array::from_fn(|index| hash[index])), self.is_private())
+    }
+}
 
 impl ScopeKey {
     /// Returns the key of the new scope `id`. `seed` is secret and random.

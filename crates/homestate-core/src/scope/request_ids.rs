@@ -13,6 +13,7 @@ use crate::{
     DeviceId, Result,
     erasure::{self, DeletedScope},
     model::{ACTION_PREFIX, ActionId, Fingerprint, action::compute_hash},
+    restore,
     scope_id::NAME_MARKER,
     system::{self, SystemKey},
     view::{ItemView, Transaction},
@@ -112,16 +113,18 @@ fn read_entry(view: &mut dyn ItemView, key: &str) -> Result<Option<ActionId>> {
     }
 }
 
-/// Returns the stored form of the caller's `id`, if its submitter has used it in a scope that is now deleted.
+/// Returns the stored form of the caller's `id`, if its submitter has used it in a scope that is now deleted, or that a restore
+/// has lost.
 pub(super) fn find_deleted_id(view: &mut dyn ItemView, id: &ActionId) -> Result<Option<ActionId>> {
-    if erasure::get_horizon(view)? == 0 {
+    // A leaf's log may not show a restore.
+    if !view.is_device() && erasure::get_horizon(view)? == 0 && restore::get_restore_position(view)?.is_none() {
         return Ok(None);
     }
     let indexed_id = read_entry(view, &build_key(id)?)?;
     let is_indexed = indexed_id.is_some();
     for stored_id in indexed_id.into_iter().chain(read_tagged_id(view, id)?) {
         if let Some(scope_id) = ScopeId::from_name(&stored_id.request_id)
-            && DeletedScope::load(view, scope_id)?.is_some()
+            && (DeletedScope::load(view, scope_id)?.is_some() || super::get_scope(view, scope_id)?.is_none())
         {
             return Ok(Some(stored_id));
         }

@@ -29,7 +29,7 @@ use super::{
     network::StepContext,
     policies::PROTECTED_PREFIX,
     requests::{MEMBER, Purpose},
-    scopes::{contains, dump_store},
+    scopes::{contains, dump_store, strip_scope_id},
 };
 
 /// Some are prefixes of others, within a segment too.
@@ -74,7 +74,7 @@ impl Erasures {
 }
 
 fn build_name(scope: Option<&str>, key: &str) -> String {
-    format!("{}:{key}", scope.unwrap_or_default())
+    format!("{}:{key}", strip_scope_id(scope.unwrap_or_default()))
 }
 
 fn build_key(suffix: &str) -> String {
@@ -131,8 +131,9 @@ impl Household {
             0..7 => {
                 let is_partial = !scoped.get_scope().is_private() && self.random.random_bool(0.3);
                 let prefix = if is_partial { directory.trim_end_matches('/') } else { &directory };
-                let (request, name_prefix) = match record.as_ref().filter(|_| self.random.random_bool(0.4)) {
-                    Some(record) => (erasure::Request::DeleteScope(record.id), build_name(name, "")),
+                let (request, name_prefix) = match scoped.get_scope().get_id().filter(|_| self.random.random_bool(0.4))
+                {
+                    Some(scope_id) => (erasure::Request::DeleteScope(scope_id), build_name(name, "")),
                     None => {
                         let stored_prefix = scoped.get_scope().encode_prefix(prefix)?;
                         (erasure::Request::Erase { id, prefix: stored_prefix }, build_name(name, prefix))

@@ -93,6 +93,11 @@ impl ScopeChecker {
     }
 }
 
+/// Returns the name that a scope was created with. A creation that is repeated after a restore may make a second one.
+pub(super) fn strip_scope_id(name: &str) -> &str {
+    name.split_once('~').map_or(name, |(base, _)| base)
+}
+
 fn is_audience(store: &Store) -> bool {
     store.get_principal().member == MEMBER
 }
@@ -357,7 +362,7 @@ impl Household {
             }
             let items = Vec::from_iter(scoped.list("")?.items.into_iter().map(|scoped| scoped.item));
             for item in &items {
-                let written = checker.values.get(&(name.to_owned(), item.key.clone()));
+                let written = checker.values.get(&(strip_scope_id(name).to_owned(), item.key.clone()));
                 let is_written =
                     |value: &[u8]| written.is_some_and(|values| values.contains(&*String::from_utf8_lossy(value)));
                 ensure!(item.iter_values().all(|value| is_written(value)), "{name} has an unwritten value: {item:?}");

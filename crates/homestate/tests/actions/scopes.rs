@@ -468,3 +468,33 @@ fn member_that_is_removed_during_a_creation_gets_no_key() {
         assert!(stored.is_none_or(|stored| !stored.record.includes(Some("kim"))));
     }
 }
+
+#[test]
+fn creation_that_is_repeated_after_a_restore_gives_no_scope_a_second_key() {
+    let mut world = World::create();
+    let (backup, record) = (world.log.clone(), build_record(2, &["gisela"]));
+    // Each restore loses the scope and its key, which only one store has received.
+    for (seed, index, value) in [(1, LAPTOP, "scarf"), (2, PHONE, "book")] {
+        if index == PHONE {
+            world.restore_snapshot(backup.clone());
+            world.send_as_operator(Request::Restore(core::restore::Request::OverrideHold)).unwrap();
+        }
+        world.authority.set_key_seed([seed; 32]);
+        let request = Request::Scope(scope::Request::Create(record.clone()));
+        let response = world.send_as_operator(request.clone()).unwrap();
+        assert_eq!(world.send_as_operator(request).unwrap(), response);
+        world.sync(index);
+        world.get_store(index).open_scope("gifts").unwrap().put("idea", value).unwrap();
+        world.sync(index);
+    }
+    (0..3).for_each(|_| world.sync_all());
+    for store in [LAPTOP, PHONE].map(|index| world.get_store(index)) {
+        let mut values = Vec::new();
+        for name in store.list_own_scopes().unwrap() {
+            let item = store.open_scope(name.as_str()).unwrap().get("idea").unwrap().item;
+            values.extend(item.iter_values().cloned());
+        }
+        values.sort();
+        assert_eq!(values, ["book", "scarf"]);
+    }
+}

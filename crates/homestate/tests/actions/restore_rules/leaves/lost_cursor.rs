@@ -275,3 +275,36 @@ fn a_refused_session_does_not_make_a_leafs_new_webhook_unknown() {
     assert_committed(&status);
     assert_eq!(status.outcome, None);
 }
+
+#[test]
+fn request_id_stays_taken_after_a_restore_has_lost_its_scope() {
+    // A change of the subscribed scope's id ends a session.
+    let sync_leaf = |world: &mut ArchivedWorld| {
+        (0..2).for_each(|_| _ = super::super::damaged_stores::try_sync(world, WATCH));
+        world.sync(WATCH);
+    };
+    for (kind, members) in [("book", &[][..]), ("timer", &[]), ("book", &["kim".to_owned()])] {
+        let mut world = create_archived_world();
+        world.authority.set_archive_progress(ArchiveProgress::Through(u64::MAX));
+        let backup = world.log.clone();
+        let action = Action { scope: Some("gifts".into()), executor: Executor::Device, ..Action::new("pay", kind) };
+        for random in [2, 4] {
+            world.authority.set_key_seed([7; 32]);
+            let record = homestate_core::scope::ScopeRecord::new(random, "gifts", members).unwrap();
+            world.send_as_operator(Request::Scope(homestate_core::scope::Request::Create(record))).unwrap();
+            sync_leaf(&mut world);
+            world.get_store(WATCH).subscribe_scope("gifts").unwrap();
+            sync_leaf(&mut world);
+            if random == 2 {
+                assert_committed(&world.submit_and_sync(WATCH, action.clone()));
+                world.restore_snapshot(backup.clone());
+                world.authority.set_archive_progress(ArchiveProgress::Through(u64::MAX));
+                [LAPTOP, PHONE].into_iter().for_each(|index| world.sync(index));
+                sync_leaf(&mut world);
+            }
+        }
+        let error = world.get_store(WATCH).submit_action(action).unwrap_err().to_string();
+        assert!(error.contains("of a deleted scope"), "{error}");
+        assert_eq!(world.effects.len(), 1);
+    }
+}

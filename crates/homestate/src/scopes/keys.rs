@@ -63,7 +63,7 @@ pub(crate) fn retain_keys(transaction: &StoreTransaction<'_>, is_kept: impl Fn(S
 }
 
 /// Returns the records that came with the keys.
-pub(super) fn list_records(transaction: &StoreTransaction<'_>) -> Result<Vec<ScopeRecord>> {
+pub(crate) fn list_records(transaction: &StoreTransaction<'_>) -> Result<Vec<ScopeRecord>> {
     Ok(list_keys(transaction)?.map(|stored| stored.record).collect())
 }
 

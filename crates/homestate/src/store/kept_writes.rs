@@ -5,7 +5,7 @@ use std::io;
 use homestate_core::{
     Version,
     erasure::DeletedScope,
-    item::LiveVersion,
+    item::{Item, LiveVersion},
     knowledge::VersionVector,
     log::ActorEntry,
     scope::{DecodedItem, Scope, ScopeRecord},
@@ -21,7 +21,7 @@ use crate::{Result, scopes::keys::read_key};
 const SUMMARY_PREFIX: &str = "erasure/kept/";
 /// Followed by the scope's id and the index of a page.
 const PAGE_PREFIX: &str = "erasure/kept-lines/";
-const PAGE_ITEM_COUNT: usize = 1000;
+pub(super) const PAGE_ITEM_COUNT: usize = 1000;
 
 /// This device's writes to a deleted scope that the scope never had.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +30,50 @@ pub struct KeptWrites {
     pub scope: String,
     /// The number of lines in the export.
     pub write_count: u64,
+}
+
+/// Stores the [`KeptWrites`] of one scope. If there are any, they replace the earlier ones.
+pub(super) struct KeptWriter<'r> {
+    record: &'r ScopeRecord,
+    scope: Scope,
+    write_count: u64,
+}
+
+impl<'r> KeptWriter<'r> {
+    /// Returns `None` if the store lacks the scope's key.
+    pub fn open(transaction: &StoreTransaction<'_>, record: &'r ScopeRecord) -> Result<Option<Self>> {
+        let scope = Scope::new(record.id, read_key(transaction, record.id)?);
+        Ok(scope.map(|scope| Self { record, scope, write_count: 0 }))
+    }
+
+    /// `items` are in their stored form, and have only the versions to keep.
+    pub fn write_page(
+        &mut self,
+        transaction: &StoreTransaction<'_>,
+        items: impl IntoIterator<Item = Item>,
+    ) -> Result<()> {
+        let (mut lines, first_index) = (Vec::new(), self.write_count);
+        for DecodedItem { item, .. } in items.into_iter().filter_map(|item| self.scope.decode_item(item)) {
+            self.write_count += item.versions.len() as u64;
+            write_lines(&item, Some(&self.record.name), false, &mut lines)?;
+        }
+        if lines.is_empty() {
+            return Ok(());
+        }
+        let prefix = format!("{PAGE_PREFIX}{}/", self.record.id);
+        if first_index == 0 {
+            delete_documents(transaction, &prefix)?;
+        }
+        transaction.write_document(&format!("{prefix}{first_index:016x}"), &lines)
+    }
+
+    pub fn write_summary(self, transaction: &StoreTransaction<'_>) -> Result<()> {
+        if self.write_count == 0 {
+            return Ok(());
+        }
+        let summary = KeptWrites { scope: self.record.name.clone(), write_count: self.write_count };
+        transaction.write_document(&format!("{SUMMARY_PREFIX}{}", self.record.id), &summary)
+    }
 }
 
 /// Call it when a catch-up with `actors` has become visible, and has yet to drop the writes that it omits.
@@ -43,7 +87,7 @@ pub(super) fn keep_late_writes(
     transaction.item_cache.clear();
     for record in former_scopes {
         let Some(deleted) = DeletedScope::load(transaction, record.id)? else { continue };
-        let Some(scope) = Scope::new(record.id, read_key(transaction, record.id)?) else { continue };
+        let Some(mut writer) = KeptWriter::open(transaction, record)? else { continue };
         let positioned = VersionVector::from_iter(
             actors.iter().map(|entry| Version { actor: entry.actor, sequence: entry.sequence }),
         );
@@ -53,29 +97,18 @@ pub(super) fn keep_late_writes(
                 && (deleted.is_late_write(live.version)
                     || (live.position.is_none() && !positioned.contains(live.version)))
         };
-        let (id, mut after_key, mut write_count) = (record.id, None, 0);
+        let mut after_key = None;
         loop {
-            let (items, is_last) =
-                transaction.fetch_items(&id.build_prefix(), after_key.as_deref(), PAGE_ITEM_COUNT)?;
+            let (mut items, is_last) =
+                transaction.fetch_items(&record.id.build_prefix(), after_key.as_deref(), PAGE_ITEM_COUNT)?;
             after_key = items.last().map(|item| item.key.clone());
-            let (mut lines, first_index) = (Vec::new(), write_count);
-            for mut item in items {
-                item.versions.retain(|live| is_kept(live));
-                let Some(DecodedItem { item, .. }) = scope.decode_item(item) else { continue };
-                write_count += item.versions.len() as u64;
-                write_lines(&item, Some(&record.name), false, &mut lines)?;
-            }
-            if !lines.is_empty() {
-                transaction.write_document(&format!("{PAGE_PREFIX}{id}/{first_index:016x}"), &lines)?;
-            }
+            items.iter_mut().for_each(|item| item.versions.retain(|live| is_kept(live)));
+            writer.write_page(transaction, items)?;
             if is_last {
                 break;
             }
         }
-        if write_count > 0 {
-            let summary = KeptWrites { scope: record.name.clone(), write_count };
-            transaction.write_document(&format!("{SUMMARY_PREFIX}{id}"), &summary)?;
-        }
+        writer.write_summary(transaction)?;
     }
     Ok(())
 }

@@ -16,6 +16,7 @@ use rusqlite::Connection;
 use super::{
     accepted_loss::check_split_transactions,
     arrivals::{self, ANY_PEER, Arrivals, answer_sync_requests, list_drained_devices, request_syncs},
+    former_items::record_later_erasures,
     former_log::{self, FormerLog},
     lost_log::{
         add_lost_copies, build_former_rewind, discard_download, find_fork, list_possible_holders, read_lost_log,
@@ -24,6 +25,7 @@ use super::{
     replay::{Replay, plan_replay, replay_independent_writes, replay_writes},
     reported_rules::list_carried_puts,
     salvage::{self, Salvage},
+    salvaged_items::keep_salvaged_writes,
     skipped_writes::list_salvaged_skipped_writes,
     split_transactions::PendingEvidence,
     staged_writes::{plan_request, save_request},
@@ -99,6 +101,7 @@ pub(super) fn advance_repair(transaction: &mut StoreTransaction<'_>, is_cloud_se
     // Each had a position, also if this store never received that.
     log.positioned.extend(skipped.iter().copied());
     let fork = find_fork(transaction, &log, &salvage, &skipped)?;
+    record_later_erasures(transaction, fork.or(salvage.head).unwrap_or(0))?;
     let has_former_log = fork.is_none()
         && salvage.head.is_some()
         && read_sequences(transaction, salvage.confirmed.iter())?.contains_all(&salvage.confirmed);
@@ -185,6 +188,7 @@ pub(super) fn advance_repair(transaction: &mut StoreTransaction<'_>, is_cloud_se
         save_rewind(transaction, &rewind)?;
     }
     (transaction.state.is_repairing, transaction.may_change_revocations) = (false, true);
+    keep_salvaged_writes(transaction)?;
     let mut losses = restore_writes(transaction, replay, salvage, arrivals)?;
     log.lost_writes.iter().for_each(|(version, key)| losses.add_write(*version, Some(key)));
     // The index omits a rewound write that an unsent one supersedes, so nothing lists it if both are lost.

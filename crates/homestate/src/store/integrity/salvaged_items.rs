@@ -7,8 +7,11 @@ use bytes::Bytes;
 use homestate_core::{
     Position, Version,
     batch::{Operation, WriteHeader},
+    erasure,
     item::{Item, LiveVersion},
-    scope::{SCOPE_PREFIX, ScopeRecord},
+    knowledge::VersionVector,
+    log::LogSource,
+    scope::{SCOPE_PREFIX, ScopeId, ScopeRecord},
     system,
     wire::CloseReason,
 };
@@ -21,7 +24,15 @@ use super::{
     replay::scan_transactions,
     salvage::{self, Salvage},
 };
-use crate::{Result, Store, StoreTransaction, store::pending::PendingRow};
+use crate::{
+    Result, Store, StoreTransaction,
+    scopes::keys,
+    store::{
+        kept_writes::{KeptWriter, PAGE_ITEM_COUNT},
+        loader::build_live_version,
+        pending::PendingRow,
+    },
+};
 
 /// The end of the repair deletes it with the former log.
 const REFUSAL_DOCUMENT: &str = "repair/log/refusal";
@@ -48,9 +59,13 @@ impl Store {
     }
 }
 
+/// Reports whether a sync during this repair has reported the device's removal or the household's deletion.
+pub(super) fn has_refusal(transaction: &StoreTransaction<'_>) -> Result<bool> {
+    Ok(transaction.read_document::<()>(REFUSAL_DOCUMENT)?.is_some())
+}
+
 pub(crate) fn is_repair_refused(transaction: &StoreTransaction<'_>) -> Result<bool> {
-    Ok(transaction.state.is_repairing
-        && (has_doubtful_transaction(transaction)? || transaction.read_document::<()>(REFUSAL_DOCUMENT)?.is_some()))
+    Ok(transaction.state.is_repairing && (has_doubtful_transaction(transaction)? || has_refusal(transaction)?))
 }
 
 /// Returns the intact records of scopes in the former log, unsorted.
@@ -63,6 +78,47 @@ pub(crate) fn list_salvaged_scopes(transaction: &StoreTransaction<'_>) -> Result
         Ok(())
     })?;
     Ok(records)
+}
+
+/// Keeps this device's salvaged puts that a deleted scope never had. The rebuilt log lacks the record of that scope, so no
+/// catch-up does. Call it before the replay deletes the salvaged rows.
+pub(super) fn keep_salvaged_writes(transaction: &mut StoreTransaction<'_>) -> Result<()> {
+    let deleted = erasure::list_deleted_scopes(transaction)?;
+    if deleted.is_empty() {
+        return Ok(());
+    }
+    let actors = transaction.get_actor_changes(0)?;
+    let positioned =
+        VersionVector::from_iter(actors.iter().map(|entry| Version { actor: entry.actor, sequence: entry.sequence }));
+    let (device, mut items) = (transaction.store.get_principal().device, BTreeMap::<_, BTreeMap<_, Vec<_>>>::new());
+    scan_transactions(transaction.connection, |rows, is_intact| {
+        for row in rows.iter().filter(|_| is_intact) {
+            let header = row.decode_header()?;
+            let id = ScopeId::from_key(header.key);
+            let Some(scope) = deleted.iter().find(|scope| Some(scope.id) == id) else { continue };
+            let versions = items.entry(scope.id).or_default().entry(header.key.to_owned()).or_default();
+            versions.retain(|live: &LiveVersion| !header.supersedes.contains(&live.version));
+            if (header.device, header.operation) == (device, Operation::Put)
+                && (scope.is_late_write(header.version) || !positioned.contains(header.version))
+            {
+                versions.push(build_live_version(&header, &row.value, None));
+            }
+        }
+        Ok(())
+    })?;
+    if items.is_empty() {
+        return Ok(());
+    }
+    for record in [list_salvaged_scopes(transaction)?, keys::list_records(transaction)?].concat() {
+        let Some(items) = items.remove(&record.id) else { continue };
+        let Some(mut writer) = KeptWriter::open(transaction, &record)? else { continue };
+        let mut items = items.into_iter().map(|(key, versions)| Item::new(key, versions)).peekable();
+        while items.peek().is_some() {
+            writer.write_page(transaction, items.by_ref().take(PAGE_ITEM_COUNT))?;
+        }
+        writer.write_summary(transaction)?;
+    }
+    Ok(())
 }
 
 /// Returns `None` unless the store is under a repair that was refused.

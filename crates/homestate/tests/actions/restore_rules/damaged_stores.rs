@@ -1,6 +1,7 @@
 //! What a store still knows and reports after damage.
 
 mod action_predecessors;
+mod erasures;
 mod late_originals;
 mod lost_counters;
 mod lost_decisions;

@@ -52,6 +52,7 @@ impl Household {
             marker_rules: MarkerRules {
                 positioned_versions: Default::default(),
                 fork: None,
+                leaf_versions: None,
                 purge_horizon: system::get_purge_horizon(view)?,
                 removed_devices: membership::list_removed_devices(view)?,
                 policy: Default::default(),

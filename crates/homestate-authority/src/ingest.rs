@@ -46,6 +46,8 @@ pub(super) struct MarkerRules {
     pub positioned_versions: VersionVector,
     /// In a reupload, the end of the log that the uploader shares with this one.
     pub fork: Option<Position>,
+    /// In the merge of a leaf's report, the writes to which the lost log gave a position.
+    pub leaf_versions: Option<VersionVector>,
 }
 
 impl MarkerRules {
@@ -55,12 +57,30 @@ impl MarkerRules {
     }
 
     /// Reports whether the writer of `header` may have missed an erasure of its key, and no lost log has judged that.
-    fn may_miss_erasure(&self, erasures: &Erasures, header: &WriteHeader<'_>) -> bool {
+    /// `batch_records` are the erasures' records that precede `header` in its batch.
+    fn may_miss_erasure(&self, erasures: &Erasures, batch_records: &[Version], header: &WriteHeader<'_>) -> bool {
+        // The lost log has checked its writes against its erasures, and the report has the markers. The merge copies only such writes.
+        if let Some(versions) = &self.leaf_versions
+            && (versions.contains(header.version) || may_be_copy_version(header.version))
+        {
+            let is_unchecked =
+                |erasure: LoggedErasure| header.read_position < erasure.position && !versions.contains(erasure.version);
+            return erasures.iter_covering(header.key).any(is_unchecked);
+        }
         // A repaired store has versions of this log too, but a writer that had read only the shared log has seen no later erasure.
         let has_read_lost_log = self.get_seen_position(header) < header.read_position;
         let (position, is_positioned) =
             (self.get_seen_position(header), |version| self.positioned_versions.contains(version));
-        let is_unjudged = |erasure: LoggedErasure| position < erasure.position && !is_positioned(erasure.version);
+        // A leaf may have returned a copy of the lost log's record.
+        let has_positioned_original = |copy| {
+            let logged = erasures.iter_covering(header.key).map(|erasure| erasure.version);
+            let mut originals = logged.chain(batch_records.iter().copied());
+            may_be_copy_version(copy)
+                && originals.any(|original| is_positioned(original) && get_copy_version(original) == copy)
+        };
+        let is_unjudged = |erasure: LoggedErasure| {
+            position < erasure.position && !is_positioned(erasure.version) && !has_positioned_original(erasure.version)
+        };
         // The last erasure may be the lost log's, and an earlier one this log's.
         erasures.covers(header.key, position)
             && (!has_read_lost_log
@@ -137,7 +157,7 @@ pub(super) fn ingest_batch(
     let mut obsolete_writes = find_replaced_originals(overlay, &batch, &skipped)?;
     obsolete_writes.append(&mut OverwrittenWrites::find_writes(overlay, &batch)?);
     let obsolete_versions: FxHashSet<_> = obsolete_writes.iter().map(|(_, version)| *version).collect();
-    let mut supersedes_copy = false;
+    let (mut supersedes_copy, mut batch_records) = (false, Vec::new());
     batch.visit_writes(|entry, value| {
         let (header, transaction_index) = (entry.header, next_transaction_index);
         if header.ends_transaction {
@@ -149,6 +169,7 @@ pub(super) fn ingest_batch(
             reports.add_write(overlay, &header, value, &rules.removed_devices)?;
             // A repair's reupload lists its skipped writes ahead of the unsent ones that supersede them.
             skipped.add_listed_writes(&header, value)?;
+            batch_records.extend(header.key.starts_with(erasure::RECORD_PREFIX).then_some(header.version));
             system_keys.push(header.key.to_owned());
             system_values.push((header.version, Bytes::copy_from_slice(value)));
             return Ok(());
@@ -178,7 +199,7 @@ pub(super) fn ingest_batch(
         }
         let may_hide_delete = header.operation != Operation::Delete
             && (header.read_position < rules.purge_horizon
-                || erasures.as_ref().is_some_and(|erasures| rules.may_miss_erasure(erasures, &header)))
+                || erasures.as_ref().is_some_and(|erasures| rules.may_miss_erasure(erasures, &batch_records, &header)))
             && !obsolete_versions.contains(&header.version);
         if is_unauthorized || may_hide_delete {
             let (key, supersedes) = (header.key.to_owned(), header.supersedes.to_vec());

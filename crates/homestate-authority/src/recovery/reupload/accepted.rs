@@ -71,6 +71,7 @@ impl AcceptedWrites {
             policy,
             positioned_versions: self.positioned.clone(),
             fork: None,
+            leaf_versions: None,
         })
     }
 

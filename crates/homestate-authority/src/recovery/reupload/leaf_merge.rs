@@ -10,7 +10,7 @@ use homestate_core::{
     ActorId, DeviceId, Error, Principal, Result, Version,
     batch::{Batch, BatchBuilder, Operation, WriteHeader},
     contract::{self, Policy},
-    erasure::ErasedWrites,
+    erasure::{self, ErasedWrites},
     item::LiveVersion,
     knowledge::VersionVector,
     membership,
@@ -65,6 +65,32 @@ impl Pass {
 pub(super) struct DecodedReport {
     pub staged: StagedReport,
     pub superseded_sequences: BTreeMap<ActorId, RoaringTreemap>,
+    /// The keys of the report's erasure records. The first pass collects them.
+    erasure_keys: FxHashSet<String>,
+}
+
+/// The log's erasures, as they apply to the writes of one report.
+struct ReportErasures {
+    all: ErasedWrites,
+    /// Those that the leaf has not applied. Its live writes have followed the others, whatever their timestamps.
+    unseen: ErasedWrites,
+}
+
+impl ReportErasures {
+    fn load(overlay: &mut Overlay<'_>, report: &DecodedReport) -> Result<Self> {
+        let items = overlay.list_items(erasure::RECORD_PREFIX, None, usize::MAX)?;
+        let seen = items.iter().filter(|item| item.versions.iter().any(|live| report.was_positioned(live.version)));
+        let seen_keys = FxHashSet::from_iter(seen.map(|item| item.key.as_str()));
+        // The log may have only another leaf's copy of a record.
+        let is_unseen = |key: &str| !seen_keys.contains(key) && !report.erasure_keys.contains(key);
+        let unseen = ErasedWrites::from_items(&items, None, is_unseen);
+        Ok(Self { all: ErasedWrites::from_items(&items, None, |_| true), unseen })
+    }
+
+    fn has_erased(&self, header: &WriteHeader<'_>) -> bool {
+        self.all.contains(header.key, header.version, None)
+            || self.unseen.has_erasure_after(header.key, header.timestamp_ms)
+    }
 }
 
 impl DecodedReport {
@@ -133,7 +159,8 @@ impl LeafMerge {
         }
         let limit = (!takes_all).then(|| requests.iter().flat_map(|(_, request)| request.seen.iter()).collect());
         let decode = |staged: StagedReport| {
-            Ok(DecodedReport { superseded_sequences: staged.superseded.decode_sequences()?, staged })
+            let superseded_sequences = staged.superseded.decode_sequences()?;
+            Ok(DecodedReport { superseded_sequences, staged, erasure_keys: FxHashSet::default() })
         };
         let reports = reports.into_iter().map(decode).collect::<Result<_>>()?;
         Ok(Some(Self {
@@ -166,7 +193,7 @@ impl LeafMerge {
         &self,
         overlay: &mut Overlay<'_>,
         report: &DecodedReport,
-        erased_writes: &ErasedWrites,
+        erasures: &ReportErasures,
         (header, value): (&WriteHeader<'_>, &[u8]),
     ) -> Result<bool> {
         let WriteHeader { key, version, .. } = *header;
@@ -174,10 +201,7 @@ impl LeafMerge {
         if is_reported_record(key) {
             return Ok(!overlay.get_versions(key)?.is_absent());
         }
-        if is_replaced(version)
-            || erased_writes.contains(key, version, None)
-            || erased_writes.has_erasure_after(key, header.timestamp_ms)
-        {
+        if is_replaced(version) || erasures.has_erased(header) {
             return Ok(true);
         }
         if report.find_pass(header) != Pass::PossibleMarkers {
@@ -217,20 +241,24 @@ impl LeafMerge {
         let (mut seen, skipped) =
             (get_seen(overlay, &batch.versions.iter_last_versions().collect())?, SkippedWrites::load(overlay)?);
         let (mut selected, mut copied_versions, mut predecessors) = (BatchBuilder::default(), Vec::new(), Vec::new());
-        let erased_writes = ErasedWrites::load(overlay, None)?;
+        let erasures = ReportErasures::load(overlay, report)?;
         batch.visit_writes(|entry, value| {
             let header @ WriteHeader { version, key, .. } = &entry.header;
             if !is_selected(header)
                 || (!matches!(pass, Pass::OwnWrites | Pass::RelayedWrites)
-                    && self.is_obsolete(overlay, report, &erased_writes, (header, value))?)
+                    && self.is_obsolete(overlay, report, &erasures, (header, value))?)
             {
                 return Ok(());
             }
             let copy = WriteHeader { version: get_copy_version(*version), ..header.clone() };
+            // A leaf may have a write beside its copy, which the log then gets once.
+            let has_copy = seen.contains(copy.version);
             if seen.contains(*version) {
-                if skipped.lacks_copy(overlay, header)?
+                if !has_copy
+                    && skipped.lacks_copy(overlay, header)?
                     && !overlay.get_versions(key)?.get_version_ids().contains(version)
                 {
+                    seen.insert(copy.version);
                     selected.push(&copy, value);
                 }
             } else if pass == Pass::OwnWrites
@@ -246,7 +274,8 @@ impl LeafMerge {
             {
                 // It is left to its author, or to the merge that takes all.
                 return Ok(());
-            } else if overlay.get_highest_sequence(copy.version.actor)? == 0 {
+            } else if !has_copy && overlay.get_highest_sequence(copy.version.actor)? == 0 {
+                seen.insert(copy.version);
                 selected.push(&copy, value);
                 copied_versions.extend((pass != Pass::Records).then_some(*version));
             }
@@ -324,12 +353,19 @@ impl Evaluator<'_> {
             };
             let report = &merge.reports[index].staged;
             let (principal, batch) = (report.principal.clone(), report.read_batch(&mut self.overlay, batch_index)?);
+            if pass == Pass::OwnWrites {
+                let keys = batch.iter_entries().map(|entry| entry.header.key);
+                let keys = keys.filter(|key| key.starts_with(erasure::RECORD_PREFIX));
+                merge.reports[index].erasure_keys.extend(keys.map(str::to_owned));
+            }
             if pass == Pass::Retirements {
                 merge.retire_superseded(&mut self.overlay, principal.device, &batch)?;
             } else if let Some((batch, copied_versions)) =
                 merge.select_writes(&mut self.overlay, pass, index, &batch)?
             {
-                if !self.append_staged_writes(&principal, pass, batch)? {
+                let extent = merge.reports[index].staged.extent.as_ref().filter(|_| pass != Pass::RelayedWrites);
+                let positioned = extent.map(|extent| extent.positioned.clone());
+                if !self.append_staged_writes(&principal, pass, batch, positioned)? {
                     break;
                 }
                 self.overlay.run_transaction(DeviceId::CLOUD, |overlay| {
@@ -344,10 +380,19 @@ impl Evaluator<'_> {
     }
 
     /// Treats `batch` as an ordinary upload. Returns `false` if its markers have filled the round.
-    fn append_staged_writes(&mut self, principal: &Principal, pass: Pass, batch: Batch) -> Result<bool> {
+    fn append_staged_writes(
+        &mut self,
+        principal: &Principal,
+        pass: Pass,
+        batch: Batch,
+        leaf_versions: Option<VersionVector>,
+    ) -> Result<bool> {
         // The household's rules are those from before the merge.
-        let mut rules =
-            MarkerRules { purge_horizon: system::get_purge_horizon(&mut self.overlay)?, ..MarkerRules::default() };
+        let mut rules = MarkerRules {
+            purge_horizon: system::get_purge_horizon(&mut self.overlay)?,
+            leaf_versions,
+            ..MarkerRules::default()
+        };
         match pass {
             // The lost log has applied its own rules, and the report has its markers.
             Pass::ReceivedWrites => rules.policy = Policy::default().into(),

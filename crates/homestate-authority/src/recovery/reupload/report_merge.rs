@@ -360,7 +360,7 @@ impl ReportMerge {
 
     /// Reports whether no log has checked the put `version` at `position` against some erasure of `key`.
     fn misses_erasure(&self, key: &str, version: Version, position: Option<Position>) -> bool {
-        if self.was_checked_by_lost_log(version) {
+        if self.originals.iter_aliases(version).any(|alias| self.was_checked_by_lost_log(alias)) {
             position > Some(self.start_position) && self.has_downloaded_erasure(key)
         } else {
             self.erasures.covers(key, self.start_position)

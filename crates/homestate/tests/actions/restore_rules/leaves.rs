@@ -2,6 +2,7 @@
 
 mod actions;
 mod archived;
+mod erasure_order;
 mod lost_cursor;
 mod peers;
 mod received_writes;

@@ -63,7 +63,7 @@ async fn restore_of_a_long_tail_holds_no_table_of_every_key() {
     let initial_mib = cluster.read_peak_mib(1);
     let (exit_code, report) = cluster.run_command(&format!("cluster restore --household {household}")).await;
     // The table took 470 bytes for each key, or 670 MiB.
-    let growth_mib = cluster.read_peak_mib(1) - initial_mib;
+    let growth_mib = cluster.read_peak_mib(1).saturating_sub(initial_mib);
     assert!(exit_code == 0 && growth_mib < 450, "{growth_mib} MiB: {report}");
 }
 

@@ -83,7 +83,7 @@ async fn relaying_node_keeps_stalled_downloads_within_its_limit() {
     .await;
     let initial_mib = cluster.read_peak_mib(follower);
     let stalled_clients = stall_downloads(&cluster, follower, household).await;
-    let growth_mib = cluster.read_peak_mib(follower) - initial_mib;
+    let growth_mib = cluster.read_peak_mib(follower).saturating_sub(initial_mib);
     assert!(growth_mib < MAX_GROWTH_MIB, "{growth_mib} MiB");
     for mut client in stalled_clients {
         client.wait_for_key("photo/79").await;
@@ -109,7 +109,7 @@ async fn stalled_uploads_stay_within_the_limit_and_commit_later() {
             stalled_clients.push(client);
         }
         let (growth_mib, bulk_bytes) =
-            (cluster.read_peak_mib(node) - initial_mib, cluster.read_metric(node, "bulk_bytes").await);
+            (cluster.read_peak_mib(node).saturating_sub(initial_mib), cluster.read_metric(node, "bulk_bytes").await);
         assert!(
             growth_mib < MAX_GROWTH_MIB && bulk_bytes < 32 << 20,
             "{growth_mib} MiB and {bulk_bytes} bytes on node {node}"

@@ -134,7 +134,7 @@ async fn oversized_list_is_refused_before_it_is_parsed_whole() {
         ),
     ] {
         let (status, text) = read_response(service.send_request("POST", operation, &body).await).await;
-        let growth_mib = service.read_peak_mib() - initial_mib;
+        let growth_mib = service.read_peak_mib().saturating_sub(initial_mib);
         assert!(
             status == 400 && text.contains("exceeds its limit") && growth_mib < 384,
             "{text} after {growth_mib} MiB"
@@ -168,7 +168,7 @@ async fn export_loads_a_conflict_one_value_at_a_time() {
         export.done
     })
     .await;
-    let growth_mib = cluster.read_peak_mib(1) - initial_mib;
+    let growth_mib = cluster.read_peak_mib(1).saturating_sub(initial_mib);
     assert!(growth_mib < 200, "{growth_mib} MiB");
     assert_eq!(Vec::from_iter(export.items.iter().map(|item| item.versions.len())), [VERSION_COUNT, 1]);
     assert!(export.items[0].versions.iter().all(|version| version.value_base64.as_ref() == Some(&value)));

@@ -14,11 +14,12 @@ mod repair_wait;
 mod requests;
 mod restart_pacer;
 mod session;
+mod traffic_class;
 
 use std::{sync::Arc, time::Duration};
 
 use homestate_consensus::{Leader, ShardId};
-use homestate_net::Connector;
+use homestate_net::{Connector, enable_keepalive};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     time::{sleep, timeout},
@@ -115,6 +116,7 @@ async fn connect_to_node(connector: &Connector, address: &str, preamble: Preambl
     let exchange = async {
         let stream = homestate_net::connect_tcp(address).await?;
         configure_socket(&socket2::SockRef::from(&stream))?;
+        enable_keepalive(&stream)?;
         let mut stream = connector.connect(stream).await?.stream;
         stream.write_u8(preamble as u8).await?;
         stream.flush().await?;
@@ -128,6 +130,8 @@ async fn connect_to_node(connector: &Connector, address: &str, preamble: Preambl
 /// Serves a connection from another node.
 pub(crate) async fn serve_node(node: Arc<Node>, peer: NodeId, mut stream: Stream) {
     let exchange = async {
+        // A stream that waits for its window sends nothing, so only a probe detects that the peer has lost the connection.
+        enable_keepalive(stream.get_ref())?;
         let preamble = stream.read_u8().await?;
         stream.write_u8(preamble).await?;
         stream.flush().await.map(|()| preamble)

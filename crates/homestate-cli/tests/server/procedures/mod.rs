@@ -7,6 +7,7 @@ mod clocks;
 mod commands;
 mod dead_nodes;
 mod external_ids;
+mod forwarded_connections;
 mod incidents;
 mod late_copies;
 mod load;

@@ -15,8 +15,8 @@ use tokio::{
 
 use super::{commands::*, load::TIME_LIMIT, *};
 
-const SESSIONS_PREAMBLE: u8 = 0;
-const HTTP_PREAMBLE: u8 = 1;
+pub(super) const SESSIONS_PREAMBLE: u8 = 0;
+pub(super) const HTTP_PREAMBLE: u8 = 1;
 
 async fn rotate_token(directory: &Path, api: &str) {
     expect_success(&format!("cluster rotate-token {api}"), directory).await;
@@ -24,7 +24,7 @@ async fn rotate_token(directory: &Path, api: &str) {
 }
 
 /// Connects to `node` as another member does to forward.
-async fn connect_as_node(cluster: &Cluster, node: NodeId, preamble: u8) -> TlsStream<TcpStream> {
+pub(super) async fn connect_as_node(cluster: &Cluster, node: NodeId, preamble: u8) -> TlsStream<TcpStream> {
     let authority = ClusterSecrets::load(cluster.get_path()).unwrap().authority;
     let credentials = authority.issue_node_credentials(node % 3 + 1, &[]).unwrap();
     let socket = connect_tcp(&cluster.get_node(node).device_address).await.unwrap();

@@ -104,3 +104,67 @@ A third of the million is the smallest size that has shown the waits. After the 
 
 A second run of the million had machines that lost 60% of their time to other guests, and its load generator lagged. So the
 question remains for the code with paced restarts, and gets one more run.
+
+### What the logs showed
+
+One machine came first: nine servers and 37,000 devices on six cores, with a region paused. Its return had waits of 3.6 s, and handovers at syncs of 16 to 36 ms.
+A third of the million on b45489b7 then had 421 elections at the return, for 192 needed.
+
+| Transfers | Logged figures | Cause | Change |
+|---|---|---|---|
+| 37, within 0.7 s | Syncs of 0 ms, no losses | The links to the returning region came back at different times, which looked like a cut link | [A regained member does not count for 4.2 s](bugs/returning-links-look-like-a-cut.md) |
+| 81, from 3 s on | Syncs of 16 to 42 ms, to nodes 30 to 80 ms away | The rule for a slow disk ignored the distance, and had no pacing | [It subtracts two round trips, and is paced](bugs/slow-syncs-move-every-shard.md) |
+
+So the suspect was right for two thirds of them. **Wrong guess:** that the needed returns' 20,000 to 40,000 sessions a second cause the tail. The million restarted
+33,000 a second with an online p99 of 324 ms. The returns stay at one shard a second.
+
+A temporary trace of each light device's timeouts, dials and answers showed where the slow requests waited:
+
+| Wait | Change | Its own gain, on one machine |
+|---|---|---|
+| A handshake that the runner's own burst had delayed fixed the timeouts | [The estimate follows the shortest exchange](bugs/delayed-handshake-fixes-timeouts.md), and the runner spreads its first connections | A phone's first request to a lost node took 460 to 510 ms, against 670 to 1,140. Most of that is the runner's change |
+| A light device kept its 2 s background dial when it got an action | It starts again, as the library does | The runner's fault, not timed alone |
+| An action made five hedges overdue | [One starts](bugs/overdue-hedges-replace-each-other.md) | Not timed |
+| A slow machine lost all its shards, and sent 40,000 packets a second to restart their sessions | Idle sessions in the background restart at 500 a second for each thread, or at their next input | Below |
+
+For the last row, six one-core servers had 46,000 devices. Two were paused for 0.6 s each, and shared their core with five busy loops. The builds alternated, on a loaded machine.
+
+| Gate waits | All at once | Paced |
+|---|---|---|
+| Longest, ms | 3,985, 5,120, 5,162 | 499, 529, 527 |
+| p99, ms | 702, 1,467, 810 | 214, 216, 260 |
+| Longest without the busy loops, one run | 479 | 456 |
+
+Pacing costs a waiting session's next request one more round trip, and delays a push to a background device by up to 10 s. Sessions were not moved without a restart.
+
+### Four runs
+
+`storm-million.toml` now measures for 165 s, to include the return. Its runner has the changes above from the second run on, so the gain is not the product's alone. No run had a finding.
+The figures are those of the online light devices. The second run's build had the trace. The runs took 310 core-hours.
+
+| | A third, b45489b7 | The million, 91206271 | a5075b59, paced | The same again | Target |
+|---|---|---|---|---|---|
+| Stolen from the servers' machines, and from the worst in the outage's first 20 s | 8% | 3%, 31% | 11%, 63% | 11%, 56% | |
+| The runner's lag at p99, ms | 3.7 | 2.8 | 17.8 | 11.4 | 10 |
+| Longest wait in the outage, s | 2.8 | 2.0 | 18.7 | 4.4 | 2 |
+| At the return | 2.5 | 2.7 | 3.6 | 9.2 | 2 |
+| Waits above 2 s | 6 of 18,747 | 4 of 56,873 | 144 of 56,664 | 73 of 57,148 | 0 |
+| p99 before the loss, ms | 85 | 94 | 140 | 105 | |
+| p99 in the outage | 1,066 | 774 | 843 | 798 | 250 |
+| Elections at the loss, for each needed one | 1.04 | 1.06 | 1.05 | 1.09 | |
+| At the return | 2.2 | 1.05 | 1.27 | 1.70 | 1.2 |
+| Longest reconnect excess, s | 4.9 | 13 | 26 | 65 | |
+| The runner's verdict | Pass | Pass | Fail | Fail | |
+
+The last run was made because the third lagged, and it lagged too. Both also failed to verify 41 and 27 of 210,000 households, because a node at its HTTP connection limit now closes idle
+connections, which the runner's client does not retry. The third's setup ended up to 8 s late.
+
+**The targets are missed.** The elections met theirs only on healthy machines. The last two runs have both worse machines and more changes: the pacing, the memory budgets and the
+ordered handshake queue. **So they do not rule out a regression,** and the 65 s may be that queue's.
+
+### What stands in the way
+
+| Obstacle | Measurement | Not tried |
+|---|---|---|
+| A saturated node keeps its shards | In the last run one machine had 3 to 10% idle time from the loss on, led 28 shards against a mean of 24, and had 110 to 240 households waiting on each server. It had 27% of the slowest 1% of the reconnects, and lost all 28 shards at the return. In the third run one machine caused 346 of the timeouts after the loss; the next caused 11 | A handover when admission has been backlogged for seconds and the successor's has not. The rule for slow disks may have done some of that by accident |
+| A device in the background finds a lost node only at its next request | In the second run 12% of the outage's waits exceeded 250 ms, and 98% of the traced ones began on a connection to the lost region. A watch needs 420 ms to notice, 250 for a handshake and 100 for the commit | Dialing at the first timeout would save 170 ms of those, by calculation. Only a second connection for most actions could reach 250 ms |

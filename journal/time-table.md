@@ -275,3 +275,40 @@ A reconnect cost the servers 5.4 ms of CPU time, and waited 9 ms for admission b
 
 **Why the last were last: the fault, and one slower machine.** 96% of the slowest 1% had a failed attempt, most often the 2 s for which a device in the background waits for its silent leader.
 70% of the slowest 0.01% were on the machine with the most steal time.
+
+## The million after the handover fixes
+
+[The second of four runs](gate-tail.md#four-runs), on 91206271. The last columns are from the fourth, on a5075b59, whose machines lost four times as much time to other guests.
+
+| Time from the first link's return, s | Second run | Fourth |
+|---|---|---|
+| Until the last reconnect had ended | 122 | 139 |
+| Limit: the last link's return, four round trips and its bytes | 123 | 124 |
+| Limit: a handshake, and copies, validation and writes of 14 KB for each device, on 324 cores | 1.17 | 1.17 |
+| The servers' measured CPU time on 324 cores | 17.4 | 17.9 |
+
+| Phase | 50% of devices, s | 90% | Last | 50% of machines, s | 90% | One reconnect: p50, ms | p99 | Mean of the slowest 1% | The same in the fourth |
+|---|---|---|---|---|---|---|---|---|---|
+| The link returns | 59.8 | 106 | 120 | 120 | 120 | | | | |
+| Failed attempts and backoff | 60.1 | 106 | 122 | 121 | 122 | 0 | 2,056 | 2,056 | 9,200 |
+| TCP | 60.1 | 106 | 122 | 121 | 122 | 53 | 129 | 42 | 70 |
+| Admission and TLS | 60.2 | 106 | 122 | 121 | 122 | 54 | 138 | 61 | 2,251 |
+| Hello | 60.3 | 106 | 122 | 121 | 122 | 56 | 268 | 114 | 396 |
+| Upload | 60.3 | 106 | 122 | 121 | 122 | 35 | 448 | 60 | 1,943 |
+| Decisions | 60.4 | 106 | 122 | 121 | 122 | 0 | 274 | 4 | 524 |
+| Download | 60.4 | 106 | 122 | 121 | 122 | 0 | 145 | 9 | 593 |
+| All | | | | | | 293 | 2,518 | 2,347 | 14,977 |
+| The link's minimum | | | | | | 203 | 934 | 156 | 254 |
+
+| Until 90%, % of the cores | Computing | Kernel | Tunnel and interrupts | Disk wait | Stolen | Idle |
+|---|---|---|---|---|---|---|
+| Servers' machines, the lost ones included | 8.7 | 5.9 | 20.4 | 1.6 | 2.7 | 60.6 |
+| The busiest | 16.1 | 10.3 | 37.0 | 1.3 | 4.6 | 30.7 |
+| Devices' machines | 15.4 | 7.2 | 15.9 | 0.4 | 2.9 | 58.2 |
+| Servers' machines in the fourth | 9.3 | 5.8 | 16.2 | 1.8 | 10.6 | 56.3 |
+| The busiest | 12.9 | 10.7 | 10.5 | 2.2 | 49.0 | 14.8 |
+
+A reconnect cost the servers 5.6 ms of CPU time until 90%. It waited 7 ms for admission before TLS, 1 ms for that of bulk work, and 114 ms for its 1.8 Raft rounds.
+
+**Why the last were last: the fault, and one slower machine.** 99% of the slowest 1% had a failed attempt, most often the 2 s for which a device in the background waits for its silent
+leader. 45% of the slowest 0.01% were on a machine that needed twice the CPU time for the same work. In the fourth run 27% of the slowest 1% were on one saturated machine.

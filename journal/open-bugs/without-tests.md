@@ -3,7 +3,14 @@
 They are model-labelled, and were found while the bugs of 0.4.0 were fixed. Each comes from reading the code unless it
 says "seen". The README's known issues have those with a test.
 
-Each known bug now has a test, so only leads remain.
+| Rank | Area | Bug |
+|---|---|---|
+| 3 | Limits | Seen in two runs of the million and in a soak: a node at its HTTP connection limit closes an idle connection just as its client sends a request, which fails. The admin client does not repeat it |
+| 2 | Recovery | Actions, `status`, searches and change feeds fail while a store's repair waits |
+| 2 | Writes | On a read-only file system a command's read is not recorded, so a put after a remount can overwrite an unread version |
+| 3 | Speed | Seen: the first wave of `storm-overload` has a reconnect p99 of 1.1 to 1.3 s, against 0.74 s in one run of 0.4.0. It is not traced |
+
+Most of the bugs that the journal had recorded for 0.4.0 from reading alone have been neither reproduced nor given a test.
 
 ## Refuted leads
 

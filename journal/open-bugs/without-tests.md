@@ -8,6 +8,13 @@ says "seen". The README's known issues have those with a test.
 | 3 | Limits | Seen in two runs of the million and in a soak: a node at its HTTP connection limit closes an idle connection just as its client sends a request, which fails. The admin client does not repeat it |
 | 2 | Recovery | Actions, `status`, searches and change feeds fail while a store's repair waits |
 | 2 | Writes | On a read-only file system a command's read is not recorded, so a put after a remount can overwrite an unread version |
+| 2 | Recovery | Seen: seed 2700002453 with `--all-features --add-kinds leaves,erasure,archive-gap,restore-cycle,device-damage` fails with "no action has request_id". It is not traced, and may be a regression |
+| 2 | Recovery | A leaf's unsent puts in a scope that a restore has lost cannot be exported |
+| 2 | Actions | Seen: seeds 4137, 4225 and 4305 with `--all-features` refuse an action for a current read. They failed before the fixes of held actions too, and may have been fixed since |
+| 2 | Actions | The gate refuses as `duplicate` a retry whose lost commit reaches the cloud only after the request |
+| 3 | Limits | The actor table only grows, outside the quota ([limit](../limits/actor-table.md)). Groups that arrive during a restore hold, and watches of unrelated large read sets, have no bound |
+| 3 | Limits | Seen: four kinds of request take 12 to 18 times the CPU time at [ten times the size](../request-scaling.md) |
+| 3 | Restore | Seen: `restore --stalled-shards` takes 176 s for 1,000 shards |
 | 3 | Speed | Seen: the first wave of `storm-overload` has a reconnect p99 of 1.1 to 1.3 s, against 0.74 s in one run of 0.4.0. It is not traced |
 
 Most of the bugs that the journal had recorded for 0.4.0 from reading alone have been neither reproduced nor given a test.

@@ -75,8 +75,8 @@ impl HoldIndex {
         &self,
         view: &mut dyn ItemView,
         id: &ActionId,
-        submission: &Submission,
         now_ms: i64,
+        has_unfinished_dependency: bool,
     ) -> Result<bool> {
         let Some(entry) = self.get_entry(id).filter(|entry| entry.get_deadline_ms() > Some(now_ms)) else {
             return Ok(false);
@@ -84,9 +84,7 @@ impl HoldIndex {
         let is_waiting = match entry.condition {
             Condition::Suspension { .. } | Condition::Recall { .. } | Condition::Submitter => false,
             Condition::Approval { is_due, .. } => !is_due,
-            Condition::Dependencies => {
-                check_dependencies(view, id.device, &submission.extension.relations.depends_on)? == Readiness::Waiting
-            }
+            Condition::Dependencies => has_unfinished_dependency,
             Condition::Devices { .. } | Condition::OutboxRoom | Condition::Group | Condition::Schedule { .. } => true,
         };
         Ok(is_waiting && !view.get_versions(&id.build_key(CONTENT_PREFIX))?.is_absent())
@@ -117,25 +115,27 @@ pub fn find_last_rule_position(view: &mut dyn ItemView) -> Result<Position> {
     Ok(position.unwrap_or(0))
 }
 
-/// What the actions in `depends_on` mean for a dependent that has no slot at the gate.
+/// What the actions in `depends_on` mean for a dependent that has no slot at the gate. The state of several is the greatest of theirs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum DependencyState {
-    /// All have succeeded, or one has failed.
-    Ended,
+    Succeeded,
     /// The gate has each, and one is unfinished.
     Unfinished,
     /// The gate lacks one. The dependent gets no slot, because that action may need it to commit.
     Missing,
+    /// One was refused or has failed.
+    Failed,
 }
 
 pub fn get_dependency_state(
     view: &mut dyn ItemView,
     submitter: DeviceId,
-    submission: &Submission,
+    depends_on: &[String],
 ) -> Result<DependencyState> {
-    let depends_on = &submission.extension.relations.depends_on;
-    if check_dependencies(view, submitter, depends_on)? != Readiness::Waiting {
-        return Ok(DependencyState::Ended);
+    match check_dependencies(view, submitter, depends_on)? {
+        Readiness::Ready => return Ok(DependencyState::Succeeded),
+        Readiness::Failed(_) => return Ok(DependencyState::Failed),
+        Readiness::Waiting => {}
     }
     for id in depends_on.iter().map(|request_id| ActionId::new(request_id, submitter)) {
         if get_record_or_hold(view, &id)?.is_none() && get_lost_commit(view, &id)?.is_none() {
@@ -191,7 +191,8 @@ fn find_full_cause(view: &mut dyn ItemView, holds: &[PlannedHold<'_>]) -> Result
     let has_dependent = dependents.peek().is_some();
     for hold in dependents {
         if let Some(submission) = hold.submission
-            && get_dependency_state(view, hold.id.device, submission)? == DependencyState::Missing
+            && get_dependency_state(view, hold.id.device, &submission.extension.relations.depends_on)?
+                == DependencyState::Missing
         {
             let slot_count = holds.iter().filter(|hold| hold.condition.get_member_limit().is_none()).count();
             return Ok(Some((build_missing_dependency_cause(), slot_count)));

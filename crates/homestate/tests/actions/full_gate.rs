@@ -337,3 +337,20 @@ fn group_is_sent_again_when_its_effects_fit_and_not_before() {
     world.deliver_messages();
     assert_eq!(world.effects.len(), 2);
 }
+
+#[test]
+fn dependents_without_a_slot_follow_the_failure_of_any_of_their_dependencies() {
+    let mut world = World::create();
+    fill_gate(&mut world);
+    world.connect(PHONE);
+    world.effect_outcome = None;
+    world.submit(PHONE, build_waiting_action("flight"));
+    world.submit(PHONE, Action { executor: Executor::Device, ..Action::new("hotel", "book") });
+    for (request_id, depends_on) in [("both", vec!["flight".into(), "hotel".into()]), ("one", vec!["flight".into()])] {
+        assert_held(&world.submit(PHONE, Action { depends_on, ..Action::new(request_id, "book") }), Reason::Dependency);
+    }
+    world.get_store(PHONE).finish_effect("hotel", Outcome::Failed.into()).unwrap();
+    world.deliver_messages();
+    assert_refused(&world.get_status(PHONE, "both"), Reason::DependencyFailed);
+    assert_held(&world.get_status(PHONE, "one"), Reason::Dependency);
+}

@@ -2,14 +2,14 @@
 //!
 //! The decision follows from the stored cause and the replica, so a new session repeats no more than the previous one would.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, hash_map};
 
 use homestate_core::{
     Position,
     contract::{self, Cause, DependencyState, HoldIndex, Reason},
     restore,
 };
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
@@ -53,6 +53,27 @@ enum Limit {
     Schedules,
 }
 
+/// The state of each dependency by [`Entry::request_id_hash`], so that a poll reads it once for all its dependents.
+#[derive(Default)]
+struct DependencyCache(FxHashMap<u64, DependencyState>);
+
+impl DependencyCache {
+    fn get_state(&mut self, step: &mut Step<'_, '_>, dependent: &Entry) -> Result<DependencyState> {
+        let mut state = DependencyState::Succeeded;
+        for request_id in &dependent.submission.extension.relations.depends_on {
+            state = state.max(match self.0.entry(xxh3_64(request_id.as_bytes())) {
+                hash_map::Entry::Occupied(entry) => *entry.get(),
+                hash_map::Entry::Vacant(entry) => *entry.insert(contract::get_dependency_state(
+                    step.transaction,
+                    step.principal.device,
+                    std::slice::from_ref(request_id),
+                )?),
+            });
+        }
+        Ok(state)
+    }
+}
+
 /// The state of one poll. It reads the replica only once an answered action needs that.
 pub(super) struct RepetitionFilter {
     cursor_position: Position,
@@ -65,15 +86,14 @@ pub(super) struct RepetitionFilter {
     free_counts: BTreeMap<Limit, usize>,
     /// [`contract::find_last_rule_position`] and [`restore::get_restore_position`].
     change_positions: Option<(Position, Option<Position>)>,
-    /// The [`Entry::request_id_hash`] of each action that stays without a slot, so that its dependents need no read.
-    unsent_hashes: FxHashSet<u64>,
-    /// The uptime at which the first of those is due or expires.
+    dependencies: DependencyCache,
+    /// The uptime at which the first action that stays without a slot is due or expires.
     pub deadline_ms: Option<u64>,
 }
 
 impl RepetitionFilter {
     pub fn new(cursor_position: Position, head: Position, in_flight_count: usize, is_restore_held: bool) -> Self {
-        let (causes, index, free_counts, change_positions, unsent_hashes, deadline_ms) = Default::default();
+        let (causes, index, free_counts, change_positions, dependencies, deadline_ms) = Default::default();
         Self {
             cursor_position,
             has_long_download: head.saturating_sub(cursor_position) > MAX_AWAITED_WRITES,
@@ -83,7 +103,7 @@ impl RepetitionFilter {
             index,
             free_counts,
             change_positions,
-            unsent_hashes,
+            dependencies,
             deadline_ms,
         }
     }
@@ -127,10 +147,12 @@ impl RepetitionFilter {
             let mut is_scheduled = false;
             for entry in members {
                 is_scheduled |= entry.submission.extension.not_before.is_some_and(|time| now_ms < time.0);
-                let id = entry.get_action_id(step.principal.device);
+                let (id, state) =
+                    (entry.get_action_id(step.principal.device), self.dependencies.get_state(step, entry)?);
+                let has_unfinished_dependency = matches!(state, DependencyState::Unfinished | DependencyState::Missing);
                 if is_restoring
                     || !entry.progress.phase.is_held_by_gate()
-                    || !index.is_waiting_at_gate(step.transaction, &id, &entry.submission, now_ms)?
+                    || !index.is_waiting_at_gate(step.transaction, &id, now_ms, has_unfinished_dependency)?
                 {
                     return Ok(Repetition::Due);
                 }
@@ -149,8 +171,9 @@ impl RepetitionFilter {
             return Ok(if is_restoring { Repetition::Due } else { Repetition::Deferred });
         };
         let repetition = self.check_limit(step, leader, members, limit, answer, now_ms)?;
-        if repetition == Repetition::Unnecessary {
-            self.unsent_hashes.insert(leader.request_id_hash);
+        if repetition == Repetition::Unnecessary && leader.is_held() {
+            // Its dependents then need no read.
+            self.dependencies.0.insert(leader.request_id_hash, DependencyState::Missing);
         }
         Ok(repetition)
     }
@@ -216,26 +239,12 @@ impl RepetitionFilter {
         // An answer to 0.4.0, or a hold that the download has not reached, has left none.
         let shortage = leader.shortage.as_deref().filter(|shortage| shortage.restore_position == restore_position);
         let slot_count = shortage.map_or_else(|| members.clone().count(), |shortage| shortage.slot_count);
-        let mut dependencies = members.clone().flat_map(|entry| &entry.submission.extension.relations.depends_on);
-        let mut state = DependencyState::Ended;
-        if limit == Limit::Dependents {
-            // With several dependencies another one may have failed.
-            if let (Some(request_id), None) = (dependencies.next(), dependencies.next())
-                && self.unsent_hashes.contains(&xxh3_64(request_id.as_bytes()))
-            {
-                state = DependencyState::Missing;
-            } else {
-                for entry in members {
-                    state = state.max(contract::get_dependency_state(
-                        step.transaction,
-                        step.principal.device,
-                        &entry.submission,
-                    )?);
-                }
-            }
+        let mut state = DependencyState::Succeeded;
+        for entry in members.filter(|_| limit == Limit::Dependents) {
+            state = state.max(self.dependencies.get_state(step, entry)?);
         }
         let is_due = match limit {
-            Limit::Dependents if state != DependencyState::Unfinished => state == DependencyState::Ended,
+            Limit::Dependents if state != DependencyState::Unfinished => state != DependencyState::Missing,
             Limit::Restore if !self.is_restore_held => true,
             Limit::Outbox if self.take_slots(step, Limit::Outbox, 1)? => true,
             Limit::Approvals | Limit::Schedules => self.take_slots(step, limit, slot_count)?,

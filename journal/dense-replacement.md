@@ -66,3 +66,14 @@ arrive, while the generator lagged ten times as much. Its waits were not traced,
 No run here abandoned one. Three senders open twelve transfers, the recipient has four slots, and one that waited for a slot counted as
 stalled after 60 s. Two rounds of eight would be 16, which is a guess. The recipient now answers `Busy`
 (`snapshot_that_waits_for_a_slot_is_not_abandoned`), and the log names the cause of each abandonment.
+
+## On an idle machine
+
+06cc3c67 and 42a14dfe ran the workload alternately on an idle 32-core VM, each with its own runner. The runner lagged by less than 1 ms, and no run had a finding.
+
+| Longest gate wait, ms | 0.4.0 | Now |
+|---|---|---|
+| From 4 to 25 s | 10,262, 10,435, 11,079 | 678, 678, 678 |
+| From 25 to 45 s | 2,525, 272, 1,253 | 265, 125, 258 |
+
+The target of 1 s is met at this size. Much of the gain is that the runner's light devices now dial as the library does. In the last run the servers had 32 s of deferred work, against under 2 s in the others; that is not traced.

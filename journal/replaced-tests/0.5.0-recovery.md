@@ -19,6 +19,8 @@
 | `an_own_write_waits_for_its_damaged_dependency_and_the_error_names_the_device`, `without_a_record_of_the_recipients_only_an_original_store_or_a_removal_ends_the_wait`, the simulator's `find_awaited_lost_guard` | They take the error from `get_status`, where they took it from a read | The same |
 | The simulator's `needs_resubmission` | An action whose content the gate has may show the cause of missing content if damage has destroyed a document of another action of its group | Seed 2800023396 on 0.4.0 (K86): the log had the content of action 31, and the repair had reported the loss of action 30 of its group. No content was lost without a report |
 
-## Not yet checked by anyone else
+## Looser, and still open
 
 The simulator's checks of scopes strip `~ID` from a name, because a creation that is repeated after a restore can make two scopes of one name. Seed 2700002098 failed without that.
+
+A model tester found that check less strict: scopes of one name now share their written values and erasure names, so a value in the wrong one passes.

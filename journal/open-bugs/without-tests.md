@@ -15,6 +15,7 @@ says "seen". The README's known issues have those with a test.
 | 3 | Limits | The actor table only grows, outside the quota ([limit](../limits/actor-table.md)). Groups that arrive during a restore hold, and watches of unrelated large read sets, have no bound |
 | 3 | Limits | Seen: four kinds of request take 12 to 18 times the CPU time at [ten times the size](../request-scaling.md) |
 | 3 | Restore | Seen: `restore --stalled-shards` takes 176 s for 1,000 shards |
+| 3 | Writes | Seen in 2 of 24 runs: the service repeats a held action while the gate resumes its earlier ones, and their writes conflict. It may be a case of [reordered held actions](../limits/reordered-held-actions.md) |
 | 3 | Speed | Seen: the first wave of `storm-overload` has a reconnect p99 of 1.1 to 1.3 s, against 0.74 s in one run of 0.4.0. It is not traced |
 
 Most of the bugs that the journal had recorded for 0.4.0 from reading alone have been neither reproduced nor given a test.

@@ -326,7 +326,9 @@ fn a_held_action_of_the_service_supersedes_a_commit_before_any_number_of_refusal
     assert_eq!(submit_action(256).0, 503);
     service.post("put", json!({ "key": "rule", "value": "changed" }));
     sync_devices(&[&phone]);
-    wait_until("the last action commits", || submit_action(255).1["state"] == "committed");
+    // A repeated submission could commit ahead of the earlier actions.
+    let read_state = || service.post("action/status", json!({ "request_id": "255" }))["state"].take();
+    wait_until("the last action commits", || read_state() == "committed");
     sync_devices(&[&phone]);
     assert_eq!(phone.get_values("seat"), ["255"]);
 }

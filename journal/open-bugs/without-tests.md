@@ -5,7 +5,6 @@ says "seen". The README's known issues have those with a test.
 
 | Rank | Area | Bug |
 |---|---|---|
-| 3 | Limits | Seen in two runs of the million and in a soak: a node at its HTTP connection limit closes an idle connection just as its client sends a request, which fails. The admin client does not repeat it |
 | 2 | Recovery | Actions, `status`, searches and change feeds fail while a store's repair waits |
 | 2 | Writes | On a read-only file system a command's read is not recorded, so a put after a remount can overwrite an unread version |
 | 2 | Recovery | Seen: seed 2700002453 with `--all-features --add-kinds leaves,erasure,archive-gap,restore-cycle,device-damage` fails with "no action has request_id". It is not traced, and may be a regression |

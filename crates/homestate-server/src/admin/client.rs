@@ -32,6 +32,9 @@ pub(super) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A status request also waits for the nodes that the answering node queries.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+const REPLICAS_PATH: &str = "/v1/admin/node/replicas";
+/// A node at its connection limit closes idle connections, which a request may cross.
+const MAX_READ_ATTEMPT_COUNT: usize = 3;
 
 #[derive(Debug, thiserror::Error)]
 pub enum AdminError {
@@ -283,7 +286,7 @@ impl AdminClient {
     /// Reads the node's own copy of a household, or returns `None` if it has none. A long list is
     /// read in pages and starts again if the household changes meanwhile.
     pub async fn get_replica_digest(&self, node: NodeId, household: HouseholdId) -> Result<Option<ReplicaDigest>> {
-        let (address, path) = (self.get_address(node)?, format!("/v1/admin/node/replicas/{household}"));
+        let (address, path) = (self.get_address(node)?, format!("{REPLICAS_PATH}/{household}"));
         let mut digest = ReplicaDigest::default();
         loop {
             let query = ReplicaQuery { after_key: digest.items.last().map(|item| item.key.clone()) };
@@ -348,7 +351,7 @@ impl AdminClient {
             .is_err_and(|error| error.is_transient())
     }
 
-    /// Sends a request to one node, once.
+    /// Sends a request to one node. Only a read is repeated, if its connection closes before the response.
     pub async fn call_node<T: DeserializeOwned>(
         &self,
         node: NodeId,
@@ -376,6 +379,8 @@ impl AdminClient {
 
     /// `limit` bounds each silence, so a response that makes progress may take longer.
     async fn send(&self, address: &str, method: Method, path: &str, body: Bytes, limit: Duration) -> Result<Bytes> {
+        let is_read = method.is_safe() || path.starts_with(REPLICAS_PATH);
+        let mut attempt_count = if is_read { MAX_READ_ATTEMPT_COUNT } else { 1 };
         let request = [(COMMAND_HEADER, &self.command), (INVITE_NONCE_HEADER, &self.invite_nonce)]
             .into_iter()
             .filter_map(|(name, value)| Some((name, value.as_ref()?)))
@@ -395,9 +400,13 @@ impl AdminClient {
                     let signature = authority.sign_message(&build_signed_message(path, &tag))?;
                     request.headers_mut().insert(SIGNATURE_HEADER, BASE64_STANDARD.encode(signature).try_into()?);
                 }
-                request.headers_mut().insert(header::IF_MATCH, tag);
-                let (mut head, mut frames) =
-                    timeout(limit, self.client.request(request)).await.map_err(build_timeout)??.into_parts();
+                request.headers_mut().insert(header::IF_MATCH, tag.clone());
+                let response = timeout(limit, self.client.request(request)).await.map_err(build_timeout)?;
+                if response.as_ref().is_err_and(|error| !error.is_connect()) && attempt_count > 1 {
+                    attempt_count -= 1;
+                    continue;
+                }
+                let (mut head, mut frames) = response?.into_parts();
                 let mut body = Vec::new();
                 while let Some(frame) = timeout(limit, frames.frame()).await.map_err(build_timeout)? {
                     body.extend_from_slice(frame?.data_ref().map_or(&[], |data| data));
@@ -455,6 +464,32 @@ mod tests {
         client.preferred_index.store(0, Ordering::Relaxed);
         let response = client.with_retry_timeout(ATTEMPT_TIMEOUT).call::<u32>(Method::GET, "/", &()).await;
         assert_eq!(response.unwrap(), 7);
+    }
+
+    #[tokio::test]
+    async fn only_a_read_is_repeated_when_its_pooled_connection_closes() {
+        use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let client = AdminClient::new(vec![(1, listener.local_addr().unwrap().to_string())], "token", None).unwrap();
+        // Each connection answers its first request, and closes at its second.
+        tokio::spawn(async move {
+            loop {
+                let mut stream = BufReader::new(listener.accept().await.unwrap().0);
+                tokio::spawn(async move {
+                    let mut line = String::new();
+                    while !line.ends_with("\r\n\r\n") && stream.read_line(&mut line).await.unwrap() > 0 {}
+                    stream.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 1\r\n\r\n7").await.unwrap();
+                    stream.read_line(&mut line).await.unwrap();
+                });
+            }
+        });
+        let mut failed_change_count = 0;
+        for _ in 0..10 {
+            assert_eq!(client.call_node::<u32>(1, Method::GET, "/", &()).await.unwrap(), 7);
+            assert_eq!(client.call_node::<u32>(1, Method::POST, REPLICAS_PATH, &()).await.unwrap(), 7);
+            failed_change_count += usize::from(client.call_node::<u32>(1, Method::POST, "/", &()).await.is_err());
+        }
+        assert!(failed_change_count > 0);
     }
 
     #[tokio::test]

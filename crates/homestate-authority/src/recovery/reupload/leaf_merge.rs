@@ -102,6 +102,17 @@ impl DecodedReport {
         self.staged.extent.as_ref().is_some_and(|extent| extent.positioned.contains(version))
     }
 
+    /// Returns the writes that had a position on the leaf, with this log's versions of its erasure records, which may be
+    /// another leaf's copies.
+    fn collect_positioned_versions(&self, overlay: &mut Overlay<'_>) -> Result<Option<VersionVector>> {
+        let Some(extent) = &self.staged.extent else { return Ok(None) };
+        let mut versions = extent.positioned.clone();
+        for key in &self.erasure_keys {
+            versions.extend(overlay.get_versions(key)?.get_version_ids());
+        }
+        Ok(Some(versions))
+    }
+
     /// Reports whether the leaf has seen `version` of the user key `key` superseded, and has reported whatever replaced it.
     pub fn has_replaced(&self, key: &str, version: Version) -> bool {
         self.staged.extent.is_some() && self.lists_version(version) && self.staged.superseded.prefixes.covers(key)
@@ -138,6 +149,8 @@ pub(in crate::recovery) struct LeafMerge {
     steps: VecDeque<(Pass, usize, u64)>,
     /// The direct predecessors of the staged writes that the log has, and the versions that their copies would have.
     predecessors: FxHashSet<Version>,
+    /// This log's markers that have taken the place of a report's.
+    substitute_markers: FxHashSet<Version>,
     /// It follows the last of `steps`.
     scan: Option<LeafScan>,
     has_listed_dropped_writes: bool,
@@ -169,6 +182,7 @@ impl LeafMerge {
             limit,
             steps,
             predecessors: FxHashSet::default(),
+            substitute_markers: FxHashSet::default(),
             scan: None,
             has_listed_dropped_writes: false,
         }))
@@ -195,6 +209,7 @@ impl LeafMerge {
         report: &DecodedReport,
         erasures: &ReportErasures,
         (header, value): (&WriteHeader<'_>, &[u8]),
+        substitute_markers: &mut Vec<Version>,
     ) -> Result<bool> {
         let WriteHeader { key, version, .. } = *header;
         let is_replaced = |version| self.reports.iter().any(|report| report.has_replaced(key, version));
@@ -216,7 +231,11 @@ impl LeafMerge {
         });
         Ok(match header.operation {
             Operation::Put => overlay.find_equal_value(key, &markers, &Bytes::copy_from_slice(value))?.is_some(),
-            _ => markers.iter().any(|live| live.value.is_none()),
+            _ => {
+                let substitute = markers.iter().find(|live| live.value.is_none());
+                substitute_markers.extend(substitute.map(|live| live.version));
+                substitute.is_some()
+            }
         })
     }
 
@@ -241,12 +260,12 @@ impl LeafMerge {
         let (mut seen, skipped) =
             (get_seen(overlay, &batch.versions.iter_last_versions().collect())?, SkippedWrites::load(overlay)?);
         let (mut selected, mut copied_versions, mut predecessors) = (BatchBuilder::default(), Vec::new(), Vec::new());
-        let erasures = ReportErasures::load(overlay, report)?;
+        let (erasures, mut substitute_markers) = (ReportErasures::load(overlay, report)?, Vec::new());
         batch.visit_writes(|entry, value| {
             let header @ WriteHeader { version, key, .. } = &entry.header;
             if !is_selected(header)
                 || (!matches!(pass, Pass::OwnWrites | Pass::RelayedWrites)
-                    && self.is_obsolete(overlay, report, &erasures, (header, value))?)
+                    && self.is_obsolete(overlay, report, &erasures, (header, value), &mut substitute_markers)?)
             {
                 return Ok(());
             }
@@ -283,11 +302,14 @@ impl LeafMerge {
             Ok::<_, Error>(())
         })?;
         self.predecessors.extend(predecessors);
+        self.substitute_markers.extend(substitute_markers);
         Ok((!selected.is_empty()).then(|| (selected.finish(), copied_versions)))
     }
 
     /// Retires the superseded versions of the items that `batch` of `leaf` writes. The round must be empty.
     fn retire_superseded(&self, overlay: &mut Overlay<'_>, leaf: DeviceId, batch: &Batch) -> Result<()> {
+        // The scan retires the erased writes, together with their markers.
+        let erased = if self.limit.is_none() { ErasedWrites::load(overlay, None)? } else { ErasedWrites::default() };
         let mut retired = Vec::new();
         for key in BTreeSet::from_iter(batch.iter_entries().map(|entry| entry.header.key)) {
             // A successor that is outside the limit has yet to arrive.
@@ -311,7 +333,8 @@ impl LeafMerge {
             let last_position =
                 versions.iter().filter(|live| find_fork(live).is_none()).filter_map(|live| live.position).max();
             let listed = versions.iter().filter(|live| find_fork(live).is_some_and(|fork| last_position > Some(fork)));
-            retired.extend(replaced.iter().chain(listed).map(|live| (key, live.version)));
+            let superseded = replaced.iter().chain(listed).filter(|live| !erased.contains(key, live.version, None));
+            retired.extend(superseded.map(|live| (key, live.version)));
         }
         overlay.run_transaction(DeviceId::CLOUD, |overlay| {
             retired.iter().try_for_each(|(key, version)| overlay.retire(key, *version))?;
@@ -347,7 +370,7 @@ impl Evaluator<'_> {
                     return merge.finish(&mut self.overlay).map(|()| None);
                 }
                 let mut scan = merge.scan.take().map_or_else(|| LeafScan::start(&mut self.overlay), Ok)?;
-                scan.run_step(&mut self.overlay, &merge.reports)?;
+                scan.run_step(&mut self.overlay, &merge.reports, &merge.substitute_markers)?;
                 merge.scan = Some(scan);
                 break;
             };
@@ -363,8 +386,10 @@ impl Evaluator<'_> {
             } else if let Some((batch, copied_versions)) =
                 merge.select_writes(&mut self.overlay, pass, index, &batch)?
             {
-                let extent = merge.reports[index].staged.extent.as_ref().filter(|_| pass != Pass::RelayedWrites);
-                let positioned = extent.map(|extent| extent.positioned.clone());
+                let positioned = match pass {
+                    Pass::RelayedWrites => None,
+                    _ => merge.reports[index].collect_positioned_versions(&mut self.overlay)?,
+                };
                 if !self.append_staged_writes(&principal, pass, batch, positioned)? {
                     break;
                 }

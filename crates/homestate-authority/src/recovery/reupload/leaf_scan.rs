@@ -12,8 +12,9 @@ use homestate_core::{
     view::ItemView,
 };
 use roaring::RoaringTreemap;
+use rustc_hash::FxHashSet;
 
-use super::{leaf_merge::DecodedReport, report_merge::read_step_records};
+use super::{erased_markers::find_erased_markers, leaf_merge::DecodedReport, report_merge::read_step_records};
 use crate::overlay::Overlay;
 
 #[derive(Debug)]
@@ -51,8 +52,13 @@ impl LeafScan {
         self.originals.iter_aliases(version).any(|alias| reports.iter().any(|report| report.has_replaced(key, alias)))
     }
 
-    /// Fills an empty round with the retirements for the next part of the log.
-    pub fn run_step(&mut self, overlay: &mut Overlay<'_>, reports: &[DecodedReport]) -> Result<()> {
+    /// Fills an empty round with the retirements for the next part of the log. The `substitute_markers` stand for a report's.
+    pub fn run_step(
+        &mut self,
+        overlay: &mut Overlay<'_>,
+        reports: &[DecodedReport],
+        substitute_markers: &FxHashSet<Version>,
+    ) -> Result<()> {
         let (records, mut keys) = (read_step_records(overlay, self.scanned_position)?, BTreeSet::new());
         for (position, entry) in records.iter().flat_map(|record| record.iter_entries()) {
             let (key, version) = (entry.header.key, entry.header.version);
@@ -66,14 +72,18 @@ impl LeafScan {
         // The items are read first, because a read costs more with each write of the round.
         let (mut retired, mut deleted_keys) = (Vec::new(), Vec::new());
         for key in keys {
-            let (erased, others): (Vec<_>, Vec<_>) = (overlay.log.get_versions(key)?.versions.into_iter())
-                .partition(|live| self.is_erased(key, live.version, live.position));
-            let (mut superseded, kept): (Vec<_>, Vec<_>) =
-                others.into_iter().partition(|live| self.is_superseded(reports, key, live.version));
             let is_shown_by_leaf = |live: &LiveVersion| {
                 let mut aliases = self.originals.iter_aliases(live.version);
                 aliases.any(|alias| reports.iter().any(|report| report.has_received(key, alias, live.device)))
             };
+            let is_erased = |live: &LiveVersion| self.is_erased(key, live.version, live.position);
+            let is_reported = |live: &LiveVersion| is_shown_by_leaf(live) || substitute_markers.contains(&live.version);
+            let item = overlay.log.get_versions(key)?;
+            let markers = find_erased_markers(overlay, &item, is_erased, is_reported)?;
+            let (erased, others): (Vec<_>, Vec<_>) =
+                item.versions.into_iter().partition(|live| is_erased(live) || markers.contains(&live.version));
+            let (mut superseded, kept): (Vec<_>, Vec<_>) =
+                others.into_iter().partition(|live| self.is_superseded(reports, key, live.version));
             // Without a successor the item was deleted, and its tombstone purged. A concurrent put must conflict with that.
             let was_erased = |live: &LiveVersion| self.erased_writes.has_erasure_after(key, live.timestamp_ms);
             if !kept.iter().any(is_shown_by_leaf) && !superseded.iter().all(was_erased) {

@@ -14,6 +14,7 @@
 
 mod accepted;
 mod duplicates;
+mod erased_markers;
 mod later_rules;
 mod later_settings;
 mod leaf_merge;

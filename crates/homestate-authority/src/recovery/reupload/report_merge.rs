@@ -36,8 +36,8 @@ use roaring::RoaringTreemap;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
-    REPAIR_HORIZON_KEY, Reupload, later_rules::ReturnedPuts, obsolete_siblings::ObsoleteSiblingScan, recheck::Recheck,
-    upload,
+    REPAIR_HORIZON_KEY, Reupload, erased_markers::find_erased_markers, later_rules::ReturnedPuts,
+    obsolete_siblings::ObsoleteSiblingScan, recheck::Recheck, upload,
 };
 use crate::overlay::Overlay;
 
@@ -216,7 +216,7 @@ impl ReportMerge {
         let records = read_step_records(overlay, self.scanned_position)?;
         let scanned_range = self.scanned_position + 1..=self.end_position;
         let entries = records.iter().flat_map(|record| record.iter_entries());
-        let (mut retired_writes, mut suspect_keys) = (Vec::new(), BTreeSet::new());
+        let (mut retired_writes, mut suspect_keys, mut erased_keys) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
         // Another store may have delivered a write between the planning and the end of the reupload that skips it.
         let (mut skipped, mut delivered_versions) = (SkippedWrites::load(overlay)?, Vec::new());
         for (position, entry) in entries.filter(|(position, _)| scanned_range.contains(position)) {
@@ -224,13 +224,14 @@ impl ReportMerge {
             if (self.fork + 1..=self.start_position).contains(&position) {
                 self.record_overwrite(&header);
             }
+            let is_erased = is_live && self.is_erased(header.key, header.version, Some(position));
+            erased_keys.extend((is_erased && position > self.fork).then_some(header.key));
             let is_retired = is_live
-                && (self.is_superseded_on_device(header.version)
+                && (is_erased
+                    || self.is_superseded_on_device(header.version)
                     || (position > self.start_position && self.overwritten_versions.contains(&header.version))
                     || header.find_carried_version().is_some()
-                    || self.is_copy_of_superseded_write(header.version, &skipped)
-                    || (self.originals.iter_aliases(header.version))
-                        .any(|version| self.erased_writes.contains(header.key, version, Some(position))));
+                    || self.is_copy_of_superseded_write(header.version, &skipped));
             if skipped.lacks_copy(overlay, &header)? {
                 delivered_versions.push(header.version);
             }
@@ -270,6 +271,15 @@ impl ReportMerge {
                 flagged_keys.push(key);
             }
         }
+        for key in erased_keys {
+            let item = overlay.log.get_versions(key)?;
+            let is_erased = |live: &LiveVersion| self.is_erased(key, live.version, live.position);
+            let is_reported = |live: &LiveVersion| {
+                self.originals.iter_aliases(live.version).any(|alias| self.was_checked_by_lost_log(alias))
+            };
+            let markers = find_erased_markers(overlay, &item, is_erased, is_reported)?;
+            retired_writes.extend(markers.into_iter().map(|marker| (key, marker)));
+        }
         overlay.run_transaction(DeviceId::CLOUD, |overlay| {
             flagged_keys.into_iter().try_for_each(|key| overlay.add_marker(key.to_owned(), None).map(drop))?;
             skipped.remove(overlay, &delivered_versions)?;
@@ -278,6 +288,10 @@ impl ReportMerge {
         })?;
         self.scanned_position = records.last().map_or(self.end_position, |record| record.positions.get_last());
         Ok(self.scanned_position >= self.end_position)
+    }
+
+    fn is_erased(&self, key: &str, version: Version, position: Option<Position>) -> bool {
+        self.originals.iter_aliases(version).any(|alias| self.erased_writes.contains(key, alias, position))
     }
 
     fn record_overwrite(&mut self, header: &WriteHeader<'_>) {

@@ -82,3 +82,58 @@ fn leaf_reports_the_record_of_an_erasure_beside_its_copy() {
     }
     assert_eq!(world.log.list_items(core::erasure::RECORD_PREFIX, None, 2).unwrap().len(), 1);
 }
+
+fn put_as_service(world: &mut World, key: &str, value: &'static str) {
+    let basis = CausalContext { supersedes: Vec::new(), read_position: world.get_head() };
+    let write = PreparedWrite { key: key.into(), value: Some(value.into()), basis };
+    world.send_as_operator(Request::Write(vec![write])).unwrap();
+}
+
+#[test]
+fn another_leafs_copy_of_an_erasure_flags_no_put_that_has_followed_it() {
+    for is_own in [false, true] {
+        let mut world = create_world();
+        world.enroll_store(Some(LeafSubscription::for_prefixes(["rule/"])));
+        world.sync_all();
+        let backup = world.log.clone();
+        ["note/a", "rule/old"].into_iter().for_each(|key| world.put_from_cloud(key, "erased"));
+        erase_rules(&mut world);
+        [WATCH, OTHER_LEAF].into_iter().for_each(|index| world.sync(index));
+        match is_own {
+            true => _ = put(&world, OTHER_LEAF, "rule/seat", "aisle"),
+            false => put_as_service(&mut world, "rule/seat", "aisle"),
+        }
+        world.sync(OTHER_LEAF);
+        world.restore_snapshot(backup);
+        world.send_as_operator(OVERRIDE).unwrap();
+        [WATCH, WATCH, OTHER_LEAF, OTHER_LEAF].into_iter().for_each(|index| world.sync(index));
+        let item = world.log.get_item("rule/seat").unwrap();
+        assert!(item.iter_values().eq(["aisle"]) && !item.is_conflict(), "is_own {is_own}: {item:?}");
+    }
+}
+
+#[test]
+fn reported_erasure_removes_the_marker_that_the_restored_log_gave_an_erased_put() {
+    for (reporter, is_later_put_flagged) in [(WATCH, false), (PHONE, false), (WATCH, true), (PHONE, true)] {
+        let mut world = create_world();
+        erase_rules(&mut world);
+        let (backup, early_position) = (world.log.clone(), world.get_head());
+        put(&world, LAPTOP, "rule/seat", "erased");
+        world.sync(LAPTOP);
+        let erasure = Request::Erasure(core::erasure::Request::Erase { id: 2, prefix: "rule/".into() });
+        let erased = core::request::Response::Erasure(core::erasure::Response::Erased);
+        while world.send_as_operator(erasure.clone()).unwrap() != erased {}
+        let read_position = if is_later_put_flagged { early_position } else { world.get_head() };
+        let basis = CausalContext { supersedes: Vec::new(), read_position };
+        let write = PreparedWrite { key: "rule/seat".into(), value: Some("aisle".into()), basis };
+        world.send_as_operator(Request::Write(vec![write])).unwrap();
+        assert_eq!(world.log.get_item("rule/seat").unwrap().is_conflict(), is_later_put_flagged);
+        world.sync(reporter);
+        world.restore_snapshot(backup);
+        world.sync(LAPTOP);
+        (0..2).for_each(|_| world.sync_all());
+        let item = world.log.get_item("rule/seat").unwrap();
+        assert!(item.iter_values().eq(["aisle"]), "reporter {reporter}: {item:?}");
+        assert_eq!(item.is_conflict(), is_later_put_flagged, "reporter {reporter}: {item:?}");
+    }
+}

@@ -8,6 +8,6 @@
 
 **Fix.** After the refusal only `export` works. A read of a received value under a downloaded erasure fails with `Damaged` until the repair ends.
 
-**Remains.** The former log keeps the erased bytes until the repair ends.
+**Found later.** [The export](removed-store-exports-erased-values.md) and [a restored household](restored-household-keeps-repair-refused.md).
 
 **Tests.** `removed_store_under_repair_only_exports`, `waiting_repair_shows_no_value_whose_erasure_it_has_downloaded`.

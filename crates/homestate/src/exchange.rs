@@ -543,7 +543,12 @@ impl Exchange {
             }
             (_, Message::Welcome(_) | Message::Seen(_)) if self.session.is_fenced(transaction, &message)? => {}
             // A restored cloud may have lost what an earlier session reported.
-            (_, Message::Welcome(welcome)) => transaction.start_cloud_session(&welcome.seen),
+            (_, Message::Welcome(welcome)) => {
+                if transaction.get_store().is_repairing() {
+                    crate::store::integrity::salvaged_items::clear_refusal(transaction, false)?;
+                }
+                transaction.start_cloud_session(&welcome.seen)
+            }
             (_, Message::Seen(seen)) => transaction.record_acknowledgement(seen),
             (_, Message::QuotaUsage { used_bytes }) => {
                 self.household_bytes = Some(*used_bytes);

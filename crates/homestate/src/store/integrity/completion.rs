@@ -16,8 +16,8 @@ use rusqlite::Connection;
 use super::{
     accepted_loss::check_split_transactions,
     arrivals::{self, ANY_PEER, Arrivals, answer_sync_requests, list_drained_devices, request_syncs},
-    former_items::record_later_erasures,
     former_log::{self, FormerLog},
+    later_erasures::record_later_erasures,
     lost_log::{
         add_lost_copies, build_former_rewind, discard_download, find_fork, list_possible_holders, read_lost_log,
         read_sequences, start_reupload,
@@ -25,7 +25,7 @@ use super::{
     replay::{Replay, plan_replay, replay_independent_writes, replay_writes},
     reported_rules::list_carried_puts,
     salvage::{self, Salvage},
-    salvaged_items::keep_salvaged_writes,
+    salvaged_items::{clear_refusal, keep_salvaged_writes},
     skipped_writes::list_salvaged_skipped_writes,
     split_transactions::PendingEvidence,
     staged_writes::{plan_request, save_request},
@@ -85,6 +85,9 @@ pub(super) fn advance_repair(transaction: &mut StoreTransaction<'_>, is_cloud_se
         .restore_boundaries(transaction.connection)?;
     }
     let mut arrivals = arrivals.unwrap_or_default();
+    if is_cloud_session {
+        clear_refusal(transaction, true)?;
+    }
     if transaction.state.is_reuploading {
         return Ok(RepairProgress::Waiting);
     }

@@ -8,20 +8,17 @@ use std::{collections::BTreeMap, fmt::Write as _, ops::Bound, sync::Arc};
 use homestate_core::{
     ActorId, Cursor, Position, Version,
     batch::{Operation, WriteHeader},
-    erasure::{self, Erasure, Erasures, LoggedErasure},
     item::{Item, LiveVersion},
     knowledge::{EpochHistory, VersionVector},
     leaf::PrefixSet,
-    system,
     token::is_under_prefix,
-    view::ItemView,
 };
 use parking_lot::Mutex;
 use rusqlite::Connection;
 
 use super::{
-    completion::update_document,
     former_log::{self, FormerLog},
+    later_erasures::LaterErasures,
     salvage::{self, Salvage},
     salvaged_items::has_refusal,
     staged_writes::PREFIXES_DOCUMENT,
@@ -42,8 +39,6 @@ use crate::{
 pub(super) const READABLE_DOCUMENT: &str = "repair/log/readable";
 /// Followed by a key in hexadecimal, which keeps the keys' order. It has that key's row after the writes since the rebuild.
 const ROW_PREFIX: &str = "repair/log/rows/";
-/// Has the erasures that the repair has downloaded, and that the former log may lack.
-const ERASURES_DOCUMENT: &str = "repair/log/erasures";
 /// Exceeds the id of every salvaged and lost row.
 const FIRST_ROW_ID: i64 = 1 << 32;
 
@@ -64,6 +59,7 @@ pub(in crate::store) struct FormerIndex {
 pub(in crate::store) struct FormerItems {
     index: Arc<FormerIndex>,
     salvage: Salvage,
+    erasures: LaterErasures,
     rebuilt_state: State,
     /// The last write, until it is marked as the end of its transaction.
     unterminated_row: Option<PendingRow<'static>>,
@@ -92,21 +88,6 @@ impl FormerIndex {
             last_version: Mutex::new(None),
         }))
     }
-}
-
-/// Stores the erasures of the rebuilt log after `shared_position`, through which it equals the former log.
-pub(super) fn record_later_erasures(transaction: &mut StoreTransaction<'_>, shared_position: Position) -> Result<()> {
-    if erasure::get_horizon(transaction)? <= shared_position {
-        return Ok(());
-    }
-    let mut erasures = Vec::<(Version, Erasure)>::new();
-    for live in transaction.list_items(erasure::RECORD_PREFIX, None, usize::MAX)?.iter().flat_map(|item| &item.versions)
-    {
-        if let Some(value) = live.value.as_ref().filter(|_| live.position > Some(shared_position)) {
-            erasures.push((live.version, system::decode_value(value)?));
-        }
-    }
-    update_document(transaction, ERASURES_DOCUMENT, &erasures)
 }
 
 fn build_row_name(key: &str) -> String {
@@ -155,6 +136,8 @@ impl StoreTransaction<'_> {
             *cached = FormerIndex::load(self.connection, &salvage, rebuild_count)?.map(Arc::new);
         }
         let Some(index) = cached.clone() else { return Ok(()) };
+        drop(cached);
+        let erasures = LaterErasures::load(self, &index.rows)?;
         let mut unpositioned = salvage.pending.clone();
         unpositioned.retain(|last| !index.positioned.contains(last));
         let FormerIndex { head, purge_horizon, live_bytes, .. } = *index;
@@ -169,8 +152,14 @@ impl StoreTransaction<'_> {
             ..State::default()
         };
         let rebuilt_state = std::mem::replace(&mut self.state, state);
-        self.former_items =
-            Some(Box::new(FormerItems { index, salvage, rebuilt_state, unterminated_row: None, has_writes: false }));
+        self.former_items = Some(Box::new(FormerItems {
+            index,
+            salvage,
+            erasures,
+            rebuilt_state,
+            unterminated_row: None,
+            has_writes: false,
+        }));
         Ok(())
     }
 
@@ -226,7 +215,7 @@ impl StoreTransaction<'_> {
         }
     }
 
-    /// Returns one item for each row. Fails if one of their writes is damaged, or may be erased.
+    /// Returns one item for each row. Fails if one of their writes is damaged, or was erased.
     pub(in crate::store) fn load_former_items(&self, rows: Vec<(String, IndexRow)>) -> Result<Vec<Item>> {
         let entries = || rows.iter().flat_map(|(_, row)| row.iter_visible(self.state.head.position));
         let mut loaded = BTreeMap::<Version, LiveVersion>::new();
@@ -239,23 +228,17 @@ impl StoreTransaction<'_> {
                 loaded.insert(entry.version, build_live_version(&row.decode_header()?, &row.value, None));
             }
         }
-        let (mut erasures, own_device) = (Erasures::default(), self.store.get_principal().device);
-        for (version, erasure) in self.read_document::<Vec<(Version, Erasure)>>(ERASURES_DOCUMENT)?.unwrap_or_default()
-        {
-            erasures.insert(LoggedErasure { position: Position::MAX, version }, erasure);
-        }
-        let is_received =
-            |live: &LiveVersion| live.value.is_some() && (live.position.is_some() || live.device != own_device);
+        let erasures = &self.get_former_items().erasures;
         let mut items = Vec::with_capacity(rows.len());
         for (key, row) in rows {
             let mut versions = Vec::from_iter(row.needs_delete_marker(&self.state).then_some(LOCAL_DELETE_MARKER));
-            for IndexEntry { version, .. } in row.iter_visible(self.state.head.position) {
+            for entry @ IndexEntry { version, .. } in row.iter_visible(self.state.head.position) {
+                if erasures.contains(&key, *version, entry.get_position()) {
+                    return Err(Error::from_corruption("its repair has yet to apply an erasure of this key"));
+                }
                 let build_error =
                     || Error::from_corruption(format!("its repair has yet to replace the write {version}"));
                 versions.push(loaded.remove(version).ok_or_else(build_error)?);
-            }
-            if versions.iter().any(is_received) && erasures.covers(&key, 0) {
-                return Err(Error::from_corruption("its repair has yet to apply an erasure of this key"));
             }
             items.push(Item::new(key, versions));
         }

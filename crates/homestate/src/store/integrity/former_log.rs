@@ -230,6 +230,32 @@ pub(super) fn read_writes(
     Ok(())
 }
 
+/// Deletes the writes that `is_selected` accepts from the records.
+pub(super) fn delete_writes(
+    connection: &Connection,
+    is_selected: impl Fn(Position, &WriteHeader<'_>) -> bool,
+) -> Result<()> {
+    let mut statement = connection.prepare("SELECT name FROM documents WHERE name GLOB ?")?;
+    let names = statement.query_map([format!("{RECORD_PREFIX}*")], |row| row.get(0))?;
+    for name in names.collect::<rusqlite::Result<Vec<String>>>()? {
+        let Some(document) = documents::read_document(connection, &name)? else { continue };
+        let StoredRecord { record, ends_transaction } = decode_record(document)?;
+        if !record.iter_entries().any(|(position, entry)| is_selected(position, &entry.header)) {
+            continue;
+        }
+        let Some(Record { positions, batch }) =
+            record.filter(|position, entry| !is_selected(position, &entry.header))?
+        else {
+            connection.execute("DELETE FROM documents WHERE name = ?", [&name])?;
+            continue;
+        };
+        let header = postcard::to_stdvec(&RecordHeader { positions, versions: batch.versions, keys: batch.keys })?;
+        let (value_bytes, values) = (batch.values.get_raw_length(), batch.values.get_stored_bytes());
+        documents::write_document(connection, &name, &(ends_transaction, value_bytes, header, values))?;
+    }
+    Ok(())
+}
+
 fn decode_record((ends_transaction, value_bytes, header, values): (bool, u32, Bytes, Bytes)) -> Result<StoredRecord> {
     let RecordHeader { positions, versions, keys } = postcard::from_bytes(&header)?;
     let batch = Batch { versions, keys, values: ValueColumn::from_parts(value_bytes, values) };

@@ -20,6 +20,7 @@ pub(super) mod former_items;
 mod former_log;
 mod image;
 pub(super) mod index_check;
+mod later_erasures;
 pub(crate) mod lost_log;
 mod monitor;
 mod obsolete_documents;

@@ -255,7 +255,7 @@ impl Store {
         })?;
         match progress {
             RepairProgress::Idle => *attempted_knowledge = None,
-            RepairProgress::Waiting => {}
+            RepairProgress::Waiting => self.clear_erased_writes()?,
             RepairProgress::Reuploading => {
                 return Err(Error::from_corruption("it has yet to upload the writes that the restored cloud lacks"));
             }

@@ -21,6 +21,7 @@ use super::{
     accepted_loss::has_doubtful_transaction,
     completion::{predict_losses, update_document},
     former_log::{self, FormerLog},
+    later_erasures::LaterErasures,
     replay::scan_transactions,
     salvage::{self, Salvage},
 };
@@ -34,7 +35,7 @@ use crate::{
     },
 };
 
-/// The end of the repair deletes it with the former log.
+/// It is `true` for a removal. The end of the repair deletes it with the former log.
 const REFUSAL_DOCUMENT: &str = "repair/log/refusal";
 
 pub(in crate::store) struct SalvagedItems {
@@ -51,17 +52,27 @@ impl Store {
     pub(crate) fn record_repair_refusal(&self, reason: &CloseReason) {
         if self.is_repairing()
             && matches!(reason, CloseReason::DeviceRemoved | CloseReason::HouseholdDeleted)
-            && let Err(error) =
-                self.write_without_maintenance(|transaction| update_document(transaction, REFUSAL_DOCUMENT, &()))
+            && let Err(error) = self.write_without_maintenance(|transaction| {
+                update_document(transaction, REFUSAL_DOCUMENT, &(*reason == CloseReason::DeviceRemoved))
+            })
         {
             tracing::warn!(%error, "the refusal of the repair was not stored");
         }
     }
 }
 
-/// Reports whether a sync during this repair has reported the device's removal or the household's deletion.
+/// Call it when the cloud has accepted the store, because a restore may have undone a refusal. A removal ends only if the
+/// session `is_synchronized`, since the cloud also welcomes a removed device for its report.
+pub(crate) fn clear_refusal(transaction: &StoreTransaction<'_>, is_synchronized: bool) -> Result<()> {
+    match transaction.read_document::<bool>(REFUSAL_DOCUMENT)? {
+        Some(is_removal) if is_synchronized || !is_removal => transaction.delete_document(REFUSAL_DOCUMENT),
+        _ => Ok(()),
+    }
+}
+
+/// Reports whether the last sync during this repair has reported the device's removal or the household's deletion.
 pub(super) fn has_refusal(transaction: &StoreTransaction<'_>) -> Result<bool> {
-    Ok(transaction.read_document::<()>(REFUSAL_DOCUMENT)?.is_some())
+    Ok(transaction.read_document::<bool>(REFUSAL_DOCUMENT)?.is_some())
 }
 
 pub(crate) fn is_repair_refused(transaction: &StoreTransaction<'_>) -> Result<bool> {
@@ -122,7 +133,7 @@ pub(super) fn keep_salvaged_writes(transaction: &mut StoreTransaction<'_>) -> Re
 }
 
 /// Returns `None` unless the store is under a repair that was refused.
-pub(in crate::store) fn read_salvaged_items(transaction: &StoreTransaction<'_>) -> Result<Option<SalvagedItems>> {
+pub(in crate::store) fn read_salvaged_items(transaction: &mut StoreTransaction<'_>) -> Result<Option<SalvagedItems>> {
     if !is_repair_refused(transaction)? {
         return Ok(None);
     }
@@ -131,17 +142,23 @@ pub(in crate::store) fn read_salvaged_items(transaction: &StoreTransaction<'_>) 
     let salvage: Salvage = transaction.read_document(salvage::DOCUMENT_NAME)?.unwrap_or_default();
     let head = salvage.head.unwrap_or(Position::MAX);
     let rows = log.read_index(transaction.connection, head)?;
-    let mut superseded = BTreeSet::new();
+    let (erasures, mut superseded) = (LaterErasures::load(transaction, &rows)?, BTreeSet::new());
     visit_intact_writes(transaction.connection, is_doubtful, |_, header, _| {
         superseded.extend(header.supersedes.iter().copied())
     })?;
     let user_rows = rows.iter().filter(|(key, _)| !system::is_system_key(key));
-    let indexed = BTreeSet::from_iter(user_rows.flat_map(|(_, row)| row.iter_visible(head)).map(|live| live.version));
+    let entries = user_rows.flat_map(|(key, row)| row.iter_visible(head).map(move |entry| (key, entry)));
+    let entries = entries.filter(|(key, entry)| !erasures.contains(key, entry.version, entry.get_position()));
+    let indexed = BTreeSet::from_iter(entries.map(|(_, entry)| entry.version));
     let mut missing = &indexed - &superseded;
     let mut items = BTreeMap::<String, BTreeMap<Version, LiveVersion>>::new();
     visit_intact_writes(transaction.connection, is_doubtful, |position, header, value| {
         let &WriteHeader { version, device, operation, key, read_position, timestamp_ms, .. } = header;
-        if operation == Operation::Retire || system::is_system_key(key) || superseded.contains(&version) {
+        if operation == Operation::Retire
+            || system::is_system_key(key)
+            || superseded.contains(&version)
+            || erasures.contains(key, version, position)
+        {
             return;
         }
         // Only the index shows that no compacted or damaged write has superseded a confirmed one.

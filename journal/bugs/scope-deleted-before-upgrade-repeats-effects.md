@@ -8,7 +8,7 @@
 
 **Fix:** If the index has no entry, the lookup tries the forms of the deleted shared scopes.
 
-**Siblings:** A private scope [has no fix](../limits/what-earlier-releases-did-not-record.md), because its key is gone.
+**Siblings:** A private scope [needs another rule](private-scope-deleted-before-upgrade-repeats-effects.md), because its key is gone.
 
 **Test:** Only the tester's script, which needs the binary of 0.4.0.
 

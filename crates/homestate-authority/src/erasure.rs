@@ -31,8 +31,6 @@ use super::{
 };
 
 const JOBS_KEY: &str = SystemKey::ErasureJobs.get_key();
-/// Followed by the scope's id, in the name of its deletion's record.
-const SCOPE_RECORD_NAME: &str = "scope-";
 /// While disk space is short, an erasure adds one allowance in this time, in which the replicas free the space and report it.
 const STEP_INTERVAL_MS: i64 = 1000;
 /// A batch ends only between transactions.
@@ -149,7 +147,7 @@ fn build_deletion_key(id: u64) -> String {
 fn load_reported_erasures(overlay: &mut Overlay<'_>) -> Result<ErasedWrites> {
     let (items, mut keys) = (overlay.list_items(RECORD_PREFIX, None, usize::MAX)?, BTreeSet::new());
     for item in &items {
-        if !item.key[RECORD_PREFIX.len()..].starts_with(SCOPE_RECORD_NAME)
+        if !item.key[RECORD_PREFIX.len()..].starts_with(DeletedScope::RECORD_NAME)
             && overlay.get_item(&build_completion_key(&item.key))?.is_absent()
         {
             keys.insert(item.key.as_str());
@@ -255,7 +253,7 @@ impl ErasureState {
     }
 
     pub fn start_scope_deletion(&mut self, overlay: &mut Overlay<'_>, id: ScopeId) -> Result<()> {
-        self.start_job(overlay, &format!("{SCOPE_RECORD_NAME}{id}"), id.build_prefix(), true)
+        self.start_job(overlay, &format!("{}{id}", DeletedScope::RECORD_NAME), id.build_prefix(), true)
     }
 }
 

@@ -56,7 +56,7 @@ pub(super) fn submit_group(context: &mut Context<'_>, group: ActionGroup) -> Res
             ActionId::new(&action.request_id, device),
             action.prepare_at_gate(context.transaction, context.principal)?,
         );
-        crate::scope::Scopes::check_submitted_id(context.transaction, &id, context.principal)?;
+        crate::scope::Scopes::check_submitted_id(context.transaction, context.principal, &submission)?;
         match get_record(context.transaction, &id)? {
             Some(record) => id.check_record(&record, &submission.content_hash)?,
             None => undecided.push(submission),

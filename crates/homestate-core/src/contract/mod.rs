@@ -132,11 +132,7 @@ pub fn begin_request(context: &mut Context<'_>, request: Request) -> Result<Answ
             let (view, device) = (&mut *context.transaction, context.principal.device);
             let mut submission = action.prepare_at_gate(view, context.principal)?;
             approval::omit_private_payload(context.principal, &mut submission, false);
-            crate::scope::Scopes::check_submitted_id(
-                view,
-                &ActionId::new(&action.request_id, device),
-                context.principal,
-            )?;
+            crate::scope::Scopes::check_submitted_id(view, context.principal, &submission)?;
             submission.extension.relations.check_dependency_ids(view, device, |_| false)?;
             (GateInput::new(context, submission, Attempt::default())?, true)
         }

@@ -71,12 +71,13 @@ impl GuardState {
     /// writes that the cloud lacks, and each commit is at least one write. Refusals are retained separately.
     pub fn drop_confirmed_commits(&mut self, unconfirmed_count: u64) {
         let retained_count = usize::try_from(unconfirmed_count).unwrap_or(usize::MAX).max(MIN_GUARDED_COMMITS);
-        let refusal_count = self.count_refusals();
         let mut excess_counts =
-            [self.commits.len() - refusal_count, refusal_count].map(|count| count.saturating_sub(retained_count));
+            [self.count_limited_entries(), self.count_refusals()].map(|count| count.saturating_sub(retained_count));
         self.commits.retain(|fingerprint| {
             let excess_count = &mut excess_counts[usize::from(fingerprint.get_refusal_reason().is_some())];
-            std::mem::replace(excess_count, excess_count.saturating_sub(1)) == 0
+            // A request tag precedes its commit, and goes with it.
+            let dropped_count = usize::from(!fingerprint.is_request_tag());
+            std::mem::replace(excess_count, excess_count.saturating_sub(dropped_count)) == 0
         });
     }
 
@@ -119,5 +120,10 @@ mod tests {
             (GuardState::MAX_ENTRY_COUNT, MAX_GUARDED_COMMITS)
         );
         assert!(!state.commits[0].is_request_tag() && state.commits[GuardState::MAX_ENTRY_COUNT - 2].is_request_tag());
+        state.drop_confirmed_commits(0);
+        assert_eq!(
+            (state.commits.len(), state.count_limited_entries()),
+            (2 * MIN_GUARDED_COMMITS, MIN_GUARDED_COMMITS)
+        );
     }
 }

@@ -90,7 +90,7 @@ impl Fingerprint {
         Self { request_hash: hash_entry(&submission.request_id, REQUEST_SUFFIX), ..Self::new(submission) }
     }
 
-    /// Accompanies a commit in a private scope, whose stored request id only the scope's key can compute.
+    /// Accompanies a commit in a named scope, whose stored request id cannot be computed once the scope is gone.
     pub(crate) fn for_request_tag(request_hash: [u8; 8]) -> Self {
         Self { request_hash, content_hash: REQUEST_TAG_MARKER }
     }

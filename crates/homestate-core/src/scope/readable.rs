@@ -1,10 +1,13 @@
 //! The scopes that one reader may read, for what spans scopes: request ids, statuses and messages.
 
-use super::{Scope, ScopeId, ScopeRecord, list_scopes, request_ids::find_deleted_id};
+use super::{
+    Scope, ScopeId, ScopeRecord, list_scopes,
+    request_ids::{check_unidentified_commits, find_deleted_id},
+};
 use crate::{
     DeviceId, Error, Principal, Result,
     model::{
-        Action, ActionAudit, ActionGroup, ActionId, ActionStatus, AuditedRead, KeyChange, PendingApproval,
+        Action, ActionAudit, ActionGroup, ActionId, ActionStatus, AuditedRead, KeyChange, PendingApproval, Submission,
         get_record_or_hold, record::build_unknown_action_error, resolve_action,
     },
     scope_id::{KEY_MARKER, NAME_MARKER},
@@ -168,11 +171,15 @@ impl Scopes {
         Ok(find_deleted_id(view, id)?.unwrap_or_else(|| id.clone()))
     }
 
-    /// Fails if the submitter of the stored `id` has used that request id in another scope, even a deleted one.
-    /// `is_known` reports the stored ids
-    /// that it has used and that `view` does not record.
-    pub fn check_unique_id(view: &mut dyn ItemView, id: &ActionId, is_known: impl Fn(&str) -> bool) -> Result<()> {
-        Self::load(view)?.check_other_forms(view, id, is_known)
+    /// Fails if `device` has used the request id of `submission` in another scope, even a deleted one. `is_known` reports the
+    /// stored ids that it has used and that `view` does not record.
+    pub fn check_unique_id(
+        view: &mut dyn ItemView,
+        device: DeviceId,
+        submission: &Submission,
+        is_known: impl Fn(&str) -> bool,
+    ) -> Result<()> {
+        Self::load(view)?.check_other_forms(view, device, submission, is_known)
     }
 
     /// Returns the stored forms that the request id of the stored `id` has in the other readable scopes and in the deleted
@@ -187,12 +194,19 @@ impl Scopes {
     }
 
     /// As [`Self::check_unique_id`], at the authority. A signed-in `submitter` has other scopes than the cloud service.
-    pub fn check_submitted_id(view: &mut dyn ItemView, id: &ActionId, submitter: &Principal) -> Result<()> {
+    pub fn check_submitted_id(view: &mut dyn ItemView, submitter: &Principal, submission: &Submission) -> Result<()> {
         let records = list_scopes(view)?.into_iter().filter(|record| record.includes_principal(submitter)).collect();
-        Self::load_unchecked(view, records)?.check_other_forms(view, id, |_| false)
+        Self::load_unchecked(view, records)?.check_other_forms(view, submitter.device, submission, |_| false)
     }
 
-    fn check_other_forms(&self, view: &mut dyn ItemView, id: &ActionId, is_known: impl Fn(&str) -> bool) -> Result<()> {
+    fn check_other_forms(
+        &self,
+        view: &mut dyn ItemView,
+        device: DeviceId,
+        submission: &Submission,
+        is_known: impl Fn(&str) -> bool,
+    ) -> Result<()> {
+        let id = &ActionId::new(&submission.request_id, device);
         let Some(request_id) = self.decode_name(&id.request_id) else { return Ok(()) };
         let caller_id = ActionId::new(&request_id, id.device);
         for form in self.iter_forms(&request_id).filter(|form| *form != id.request_id) {
@@ -201,12 +215,18 @@ impl Scopes {
                 return Err(caller_id.build_reuse_error("with other content", record.as_ref()));
             }
         }
-        match find_deleted_id(view, &caller_id)? {
-            // Before 0.5.0 the request id may have been used again.
-            Some(deleted) if !is_known(&id.request_id) && get_record_or_hold(view, id)?.is_none() => {
+        let result = match find_deleted_id(view, &caller_id)? {
+            Some(deleted) => {
                 Err(caller_id.build_reuse_error("of a deleted scope", get_record_or_hold(view, &deleted)?.as_ref()))
             }
-            _ => Ok(()),
+            None => check_unidentified_commits(view, &caller_id, submission),
+        };
+        match result {
+            // Before 0.5.0 the request id may have been used again.
+            Err(Error::InvalidInput(_)) if is_known(&id.request_id) || get_record_or_hold(view, id)?.is_some() => {
+                Ok(())
+            }
+            result => result,
         }
     }
 

@@ -377,7 +377,7 @@ fn prepare_write(view: &mut dyn ItemView, write: DecodedWrite, principal: &Princ
 fn explain_action(view: &mut dyn ItemView, action: &Action, principal: &Principal) -> Result<ActionStatus> {
     let submission = action.prepare(view, principal.device)?;
     let id = ActionId::new(&action.request_id, principal.device);
-    Scopes::check_unique_id(view, &id, |_| false)?;
+    Scopes::check_unique_id(view, id.device, &submission, |_| false)?;
     if let Some(record) = contract::get_record_or_hold(view, &id)? {
         id.check_content(&record.content_hash, &submission.content_hash)?;
         return Ok(record.get_status(&id));

@@ -418,6 +418,12 @@ impl Holder {
         self.guarded.commits.push_back(fingerprint);
     }
 
+    /// Call it directly before the commit of the stored `id` is added to the guard.
+    pub fn add_request_tag(&mut self, transaction: &mut StoreTransaction<'_>, id: &ActionId) -> Result<()> {
+        self.guarded.commits.extend(homestate_core::scope::RequestTag::find_fingerprint(transaction, id)?);
+        Ok(())
+    }
+
     /// Adds a commit of the gate to the guard, in case a cloud restore and a loss of this store's data both lose it.
     pub fn record_gate_commit(
         &mut self,
@@ -427,6 +433,8 @@ impl Holder {
         if self.is_guard_full() {
             return Ok(());
         }
+        let device = transaction.get_store().get_principal().device;
+        self.add_request_tag(transaction, &ActionId::new(&submission.request_id, device))?;
         self.guarded.commits.push_back(Fingerprint::for_gate_commit(submission));
         retention::count_entry_without_write(transaction)?;
         self.record_guarded_change(transaction)

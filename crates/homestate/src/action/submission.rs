@@ -288,9 +288,9 @@ impl Store {
                 let record =
                     contract::commit_locally(step.transaction, &context, &submission, class, step.now.wall_ms)?;
                 super::declare_overwrites(step.transaction, submission.writes.iter().map(|write| write.key.as_str()))?;
-                let tag =
-                    RequestTag::record(step.transaction, &ActionId::new(&action.request_id, step.principal.device))?;
-                tag.into_iter().for_each(|tag| step.holder.add_commit(tag.get_fingerprint()));
+                let id = ActionId::new(&action.request_id, step.principal.device);
+                RequestTag::record(step.transaction, &id)?;
+                step.holder.add_request_tag(step.transaction, &id)?;
                 step.holder.add_commit(Fingerprint::new(&submission));
                 step.holder.spends.add_spend(Fingerprint::new(&submission), &record)?;
                 step.watches.add_action(step.transaction, &submission, &record, step.now)?;
@@ -367,7 +367,9 @@ fn evaluate_action(step: &mut Step<'_, '_>, entries: &[Entry], action: &Action) 
     let options = step.transaction.get_basis_options();
     let (submission, unread) = action.prepare_with(step.transaction, step.principal.device, &options)?;
     let id = ActionId::new(&action.request_id, step.principal.device);
-    homestate_core::scope::Scopes::check_unique_id(step.transaction, &id, |form| find_entry(entries, form).is_some())?;
+    homestate_core::scope::Scopes::check_unique_id(step.transaction, id.device, &submission, |form| {
+        find_entry(entries, form).is_some()
+    })?;
     let record = contract::get_record_or_hold(step.transaction, &id)?;
     if let Some(record) = &record {
         id.check_record(record, &submission.content_hash)?;

@@ -144,3 +144,46 @@ fn store_that_is_restored_from_before_a_private_scope_keeps_its_request_ids() {
         assert_committed(&world.submit_and_sync(PHONE, build_scoped_action("order", kind)));
     }
 }
+
+/// Removes the trailer from the note of each deleted scope, as if release 0.4.0 had written it.
+fn downgrade_deletions(world: &mut World) {
+    for scope in erasure::list_deleted_scopes(&mut world.log).unwrap() {
+        let (key, mut scope) = (erasure::DeletedScope::build_key(scope.id), scope);
+        scope.has_indexed_ids = false;
+        let write_note = |transaction: &mut homestate::StoreTransaction<'_>| {
+            Ok(core::system::write_value(transaction, &key, &scope)?)
+        };
+        world.get_store(LAPTOP).write(write_note).unwrap();
+    }
+    (0..2).for_each(|_| world.sync_all());
+}
+
+#[test]
+fn action_that_may_repeat_one_of_a_private_scope_that_an_earlier_release_deleted_is_refused() {
+    let mut world = World::create();
+    create_scope(&mut world, PRIVATE_AUDIENCE);
+    let order = build_scoped_action("order-1", "book");
+    assert_committed(&world.submit_and_sync(LAPTOP, order.clone()));
+    submit_as_service(&mut world, order).unwrap();
+    create_scope(&mut world, PRIVATE_AUDIENCE);
+    let earlier = build_scoped_action("order-2", "book");
+    assert_committed(&world.submit_and_sync(LAPTOP, earlier.clone()));
+    downgrade_deletions(&mut world);
+
+    // No replica can tell this request id from that of the deleted scope.
+    let similar = build_scoped_action("order-3", "book");
+    let device_error = world.get_store(LAPTOP).submit_action(similar.clone()).unwrap_err().to_string();
+    for error in [device_error, submit_as_service(&mut world, similar.clone()).unwrap_err().to_string()] {
+        assert!(error.contains("give it an idempotency_key"), "{error}");
+    }
+    assert_committed(&world.submit_and_sync(PHONE, similar.clone()));
+    for action in [
+        earlier,
+        Action { idempotency_key: Some("order-3".into()), ..similar },
+        build_scoped_action("order-4", "timer"),
+        build_scoped_action("order-with-a-longer-id", "book"),
+        Action::new("order-5", "book"),
+    ] {
+        assert_committed(&world.submit_and_sync(LAPTOP, action));
+    }
+}

@@ -1,5 +1,4 @@
-# Known issue, rank 1: A retry repeats its effect if 0.4.0 has deleted its private scope, and the name is created again.
-"""A private scope is deleted under 0.4.0 and created again after the upgrade. The retries of its actions run again.
+"""A private scope is deleted under 0.4.0 and created again after the upgrade. No retry of its actions may run.
 The control deletes it after the upgrade. HOMESTATE_0_4_0 names the old binary.
 """
 

@@ -283,10 +283,21 @@ fn request_id_stays_taken_after_a_restore_has_lost_its_scope() {
         (0..2).for_each(|_| _ = super::super::damaged_stores::try_sync(world, WATCH));
         world.sync(WATCH);
     };
-    for (kind, members) in [("book", &[][..]), ("timer", &[]), ("book", &["kim".to_owned()])] {
+    #[derive(Clone, Copy, Debug, PartialEq)]
+    enum StoreRestore {
+        Never,
+        /// Only the guard has the commit.
+        BeforeReport,
+        /// The store has no guard, so only the log has the commit.
+        AfterReport,
+    }
+    let private = ["kim".to_owned()];
+    let cases = [("book", &[][..]), ("timer", &[]), ("book", &private), ("timer", &private)];
+    let restores = [StoreRestore::Never, StoreRestore::BeforeReport, StoreRestore::AfterReport];
+    for ((kind, members), restore) in cases.into_iter().flat_map(|case| restores.map(|restore| (case, restore))) {
         let mut world = create_archived_world();
         world.authority.set_archive_progress(ArchiveProgress::Through(u64::MAX));
-        let backup = world.log.clone();
+        let (backup, store_backup) = (world.log.clone(), world.take_backup(WATCH));
         let action = Action { scope: Some("gifts".into()), executor: Executor::Device, ..Action::new("pay", kind) };
         for random in [2, 4] {
             world.authority.set_key_seed([7; 32]);
@@ -299,12 +310,27 @@ fn request_id_stays_taken_after_a_restore_has_lost_its_scope() {
                 assert_committed(&world.submit_and_sync(WATCH, action.clone()));
                 world.restore_snapshot(backup.clone());
                 world.authority.set_archive_progress(ArchiveProgress::Through(u64::MAX));
+                if restore == StoreRestore::BeforeReport {
+                    world.send_as_operator(OVERRIDE).unwrap();
+                    world.reopen_device(WATCH, Some(&store_backup));
+                }
                 [LAPTOP, PHONE].into_iter().for_each(|index| world.sync(index));
                 sync_leaf(&mut world);
+                if restore == StoreRestore::AfterReport {
+                    world.devices[WATCH].guard = Default::default();
+                    world.reopen_device(WATCH, Some(&store_backup));
+                }
             }
         }
-        let error = world.get_store(WATCH).submit_action(action).unwrap_err().to_string();
-        assert!(error.contains("of a deleted scope"), "{error}");
+        for action in [Action { scope: None, ..action.clone() }, action.clone()] {
+            let result = world.get_store(WATCH).submit_action(action).map_err(|error| error.to_string());
+            let expected = if restore == StoreRestore::BeforeReport { "already names" } else { "of a deleted scope" };
+            assert!(
+                result.as_ref().is_err_and(|error| error.contains(expected)),
+                "{kind} {members:?} {restore:?}: {result:?}"
+            );
+        }
         assert_eq!(world.effects.len(), 1);
+        assert!(world.get_store(WATCH).submit_action(Action { request_id: "new".into(), ..action }).is_ok());
     }
 }

@@ -48,5 +48,6 @@ release in place it shows only in the tail.
 
 | Event | Effect |
 |---|---|
-| A gated spend exceeds the free pool | The submitter sends its own release with the action, and every connected device is asked for the rest. The action is refused once they cannot cover it, or after 5 s. A new leader first gives devices 2 s to reconnect. The amount of a held spend is granted to no device |
-| A device does not answer a recall | After four of its round trips, and at least 250 ms, it counts as disconnected until it answers. Transfers and late answers extend that time |
+| A gated spend exceeds the free pool | The submitter sends its own release with the action, and every connected device is asked for the rest. The action is refused once they cannot cover it, or after 5 s. A new leader first gives devices 2 s to reconnect. The amount of a held spend is granted to no device, or if it needs an approval, not to its submitter |
+| Other spends draw on the pool during a recall | The connected devices are asked for the whole amount of the waiting spends |
+| A device does not answer a recall | After four of its round trips, and at least 250 ms, it counts as disconnected until it answers. Transfers extend that time, and it is at least twice the duration of its last ping |

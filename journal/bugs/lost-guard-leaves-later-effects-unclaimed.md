@@ -10,4 +10,4 @@
 
 **Test.** `store_that_once_lost_its_guard_ends_a_forgotten_effect_unless_a_later_copy_has_it` failed before the fix.
 
-**Cost.** None. A store without its guard [still waits](../limits/copied-stores.md).
+**Cost.** None. A store without its guard needed [another fix](moved-store-leaves-effect-unclaimed.md).

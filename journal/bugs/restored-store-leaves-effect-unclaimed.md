@@ -9,7 +9,6 @@
 **Fix.** A process with a handler writes a stop cause into the record of an unclaimed commit that has no entry. The gate ends the effect of
 such an uploaded record as `not_run` if it has issued no permit. That also applies `action cancel` of such a commit at once.
 
-**Test.** `restored_store_ends_the_unclaimed_effect_of_a_forgotten_action_and_a_copy_does_not` failed before the fix.
+**Test.** `store_ends_the_unclaimed_effect_of_a_forgotten_action_unless_another_coexists` failed before the fix.
 
-**Cost.** A resubmission after that sync gets `not_run`. A device that has had a copy still waits for the expiry, because its other store may
-have the entry, and cannot be told from a deleted one.
+**Cost.** A resubmission after that sync gets `not_run`. A device that has had a copy needed [another fix](moved-store-leaves-effect-unclaimed.md).

@@ -11,7 +11,7 @@ idempotent. The start of an attempt checks the delay again, and a late one short
 `late_retry_after_stops_a_checked_attempt_and_shortens_no_other` failed before the fix. The tester's run was not repeated.
 `former_leader_forwards_a_retry_after_to_its_successor` runs real nodes. Without the forwarding it failed with a retry after 5 of 20 s.
 
-**Cost.** A retry after a leader change is 4 s later. A retry window below 30 s has no such wait, which could use it up.
+**Cost.** A retry after a leader change is 4 s later. A short retry window has [a shorter wait](cut-off-node-loses-retry-after.md).
 
 **Limit.** If the node that got the response dies or stays cut off before the delay commits, no other node
 [can know the delay](../limits/unstored-retry-after.md).

@@ -6,5 +6,3 @@ Copying a store does not change the original, and no replica learns of the copy 
   copy's first sync, or a store that is idle for 7.5 days: neither can be told from a deleted one, which would hold every later action.
 - **The watch of a commit awaits devices, not stores.** After 7 days it ends once any store of each device has synchronized. A store that
   was silent for that long cannot be told from a deleted one. On the real programs, the rule that it uploaded on day 9 left `contested` false.
-- **A store without its guard cannot end a forgotten, unclaimed effect.** A deleted original and an offline one leave the same log, and the
-  offline one must run the effect. Nor can the store run it, because a payload never leaves its device.

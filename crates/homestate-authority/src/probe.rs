@@ -10,6 +10,8 @@ use super::{
 };
 
 const TIMEOUT_ROUND_TRIP_COUNT: i64 = 4;
+/// The timeout is also at least this many times the duration of the last ping, which includes queues and disk syncs.
+const TIMEOUT_PING_COUNT: i64 = 2;
 /// Covers the device's disk syncs on a fast link.
 const MIN_TIMEOUT_MS: i64 = 250;
 /// A ping waits behind the download, which is assumed to drain at this rate: 1 Mbit/s.
@@ -45,14 +47,21 @@ pub(super) struct Probe {
     /// 0 if the device has not measured its round trip. It is then never pinged.
     timeout_ms: i64,
     download_end_ms: i64,
+    /// When the timeout of the last ping started, until its duration is measured.
+    ping_start_ms: Option<i64>,
 }
 
 impl Probe {
     pub fn set_round_trip_ms(&mut self, round_trip_ms: u32) {
         self.round_trip_ms = round_trip_ms;
         if round_trip_ms > 0 {
-            self.timeout_ms = (i64::from(round_trip_ms) * TIMEOUT_ROUND_TRIP_COUNT).max(MIN_TIMEOUT_MS);
+            self.update_timeout(0);
         }
+    }
+
+    fn update_timeout(&mut self, ping_duration_ms: i64) {
+        let stated_ms = (i64::from(self.round_trip_ms) * TIMEOUT_ROUND_TRIP_COUNT).max(MIN_TIMEOUT_MS);
+        self.timeout_ms = stated_ms.max((ping_duration_ms * TIMEOUT_PING_COUNT).min(RECALL_TIMEOUT_MS));
     }
 
     /// Returns whether `message` makes an unresponsive device responsive again.
@@ -69,7 +78,8 @@ impl Probe {
         match self.state {
             State::Queued => Some(i64::MIN),
             State::Sent { deadline_ms } => Some(deadline_ms),
-            State::Responsive | State::Unresponsive => None,
+            State::Responsive => self.ping_start_ms.map(|_| i64::MIN),
+            State::Unresponsive => None,
         }
     }
 
@@ -78,16 +88,15 @@ impl Probe {
         let previous = self.state;
         self.state = match (previous, input) {
             (State::Responsive, Input::Recall) | (State::Sent { .. }, Input::Upload) => State::Queued,
-            (State::Queued, Input::Time(now_ms)) => {
-                State::Sent { deadline_ms: now_ms.max(self.download_end_ms) + self.timeout_ms }
-            }
-            (State::Sent { deadline_ms }, Input::Time(now_ms)) if deadline_ms <= now_ms => State::Unresponsive,
-            (State::Unresponsive, Input::Pong) => {
-                // The timeout was too short for this device.
-                self.timeout_ms = (self.timeout_ms * 2).min(RECALL_TIMEOUT_MS);
+            (State::Queued, Input::Time(now_ms)) => State::Sent {
+                deadline_ms: *self.ping_start_ms.insert(now_ms.max(self.download_end_ms)) + self.timeout_ms,
+            },
+            (State::Responsive, Input::Time(now_ms)) => {
+                self.ping_start_ms.take().into_iter().for_each(|start_ms| self.update_timeout(now_ms - start_ms));
                 State::Responsive
             }
-            (State::Sent { .. } | State::Queued, Input::Pong) => State::Responsive,
+            (State::Sent { deadline_ms }, Input::Time(now_ms)) if deadline_ms <= now_ms => State::Unresponsive,
+            (_, Input::Pong) => State::Responsive,
             (state, _) => state,
         };
         (previous == State::Unresponsive) != (self.state == State::Unresponsive)

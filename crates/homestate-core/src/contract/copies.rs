@@ -155,13 +155,18 @@ fn list_store_records(view: &mut dyn ItemView, device: DeviceId) -> Result<Vec<S
     items.iter().filter_map(|item| system::decode_item(item, StoreRecord::max).transpose()).collect()
 }
 
-/// Reports whether a store of `device` may be a copy from `position` or later. With `None` any copy counts.
-pub(super) fn may_have_copy_after(
+/// Reports whether another store of `device` than `holder` may have an action that was submitted at `submitted_at_ms`.
+/// `position` is that of its submission by `holder`, if it made it. A store that `holder` has replaced counts only if it has
+/// synchronized since, which its record or a later submission shows.
+pub(super) fn may_other_store_have_action(
     view: &mut dyn ItemView,
-    device: DeviceId,
+    (device, holder): (DeviceId, HolderId),
     position: Option<Position>,
+    submitted_at_ms: Option<i64>,
 ) -> Result<bool> {
-    Ok(list_store_records(view, device)?.iter().any(|record| record.replacement_position >= position))
+    let DeviceStores { own, others, .. } = DeviceStores::load(view, device, holder)?;
+    let own = own.filter(|own| submitted_at_ms > Some(own.synced_at_ms));
+    Ok(own.iter().chain(others.iter().map(|(_, other)| other)).any(|record| record.replacement_position >= position))
 }
 
 /// Reports whether `device` has several stores, all of which existed when the log ended at `position`.

@@ -8,7 +8,7 @@ use super::{
     ActionId, ActionRecord, Cause, Commit, Executor, GateReply, Permit, Reason, Submission, Transition,
     apply_transition,
     checks::recheck_commit,
-    copies::may_have_copy_after,
+    copies::may_other_store_have_action,
     gate::GateInput,
     get_outbox, get_record,
     hold::{self, HoldIndex},
@@ -20,6 +20,7 @@ use super::{
 };
 use crate::{
     DeviceId, Position, Result,
+    id::HolderId,
     request::Context,
     system::{self, SystemKey},
     view::{ItemView, Transaction},
@@ -161,11 +162,11 @@ pub(super) fn skip_uploaded_effect(context: &mut Context<'_>, id: &ActionId) -> 
 }
 
 /// Asks the gate to end the unclaimed effects of `device` whose request id `is_tracked` rejects, unless another
-/// store of that device may have their payloads. `find_position` returns the cursor's position at which this holder
+/// store of that device may have their payloads. `find_position` returns the cursor's position at which `holder`
 /// submitted a request id, if it did. `has_handler` gets the request id and the kind. Returns whether it wrote.
 pub fn stop_forgotten_effects(
     transaction: &mut dyn Transaction,
-    device: DeviceId,
+    (device, holder): (DeviceId, HolderId),
     is_tracked: impl Fn(&str) -> bool,
     find_position: impl Fn(&str) -> Option<Position>,
     mut has_handler: impl FnMut(&str, &str) -> bool,
@@ -174,11 +175,18 @@ pub fn stop_forgotten_effects(
     for id in index.iter_ids().filter(|id| id.device == device && !is_tracked(&id.request_id)) {
         if let Some(mut record) = get_record(transaction, id)?
             && record.get_commit().is_some_and(|commit| commit.is_unclaimed() && commit.stop_cause.is_none())
-            && !may_have_copy_after(transaction, device, find_position(&id.request_id))?
+            && let submitted_at_ms =
+                record.details.trail.as_ref().and_then(|trail| Some(trail.decode_header()?.submitted_at_ms))
+            && !may_other_store_have_action(
+                transaction,
+                (device, holder),
+                find_position(&id.request_id),
+                submitted_at_ms,
+            )?
             && has_handler(&id.request_id, &record.kind)
             && let Some(commit) = record.get_commit_mut()
         {
-            let detail = "a restore or a repair of the submitter's store has lost the action's content";
+            let detail = "a restore, a repair or a replacement of the submitter's store has lost the action's content";
             commit.stop_cause = Some(Cause::new(Reason::Cancelled, detail));
             write_record(transaction, id, &record)?;
             has_stopped = true;

@@ -92,7 +92,10 @@ pub(super) fn check_dependencies(
             Some(Some(Commit { outcome: Some(outcome), .. })) if outcome.is_void() => {
                 format!("has the outcome {outcome}")
             }
-            Some(Some(commit)) if has_completed(view, &id, commit)? => continue,
+            // Without an executor, only a report can apply its `writes_on_success`.
+            Some(Some(commit)) if has_completed(view, &id, commit)? && !has_unapplied_success_writes(view, &id)? => {
+                continue;
+            }
             _ => {
                 readiness = Readiness::Waiting;
                 continue;

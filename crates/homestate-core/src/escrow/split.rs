@@ -8,15 +8,16 @@
 //! first one to connect would take everything. One that has missed an owner's change gets its part only when it returns,
 //! and the others hold that money meanwhile.
 
-use std::collections::BTreeMap;
-
 use super::{
-    Ledger,
+    Account, Ledger,
     holders::{Holders, clamp_amount},
     received::ReceivedTransfers,
     tree::{Level, Relatives},
 };
-use crate::{DeviceId, model::Spend};
+use crate::{
+    DeviceId,
+    model::{Spend, hold_index::HeldSpend},
+};
 
 /// The automatic split leaves this fraction (1/n) of the unspent limit to the gate.
 const GATE_RESERVE_DIVISOR: u64 = 4;
@@ -30,8 +31,20 @@ pub(super) struct SplitInputs<'a> {
     pub is_revoked_fleet_wide: bool,
     pub holders: &'a Holders,
     pub relatives: &'a Relatives,
-    /// Of the gated spends that wait without a reservation, each with its submitter, whose share must make room for it.
-    pub held_spends: Vec<(DeviceId, Spend)>,
+    /// The gated spends that wait without a reservation. The share of each submitter must make room for its own.
+    pub held_spends: Vec<HeldSpend>,
+}
+
+/// The limits of one account's share in a split.
+struct ShareBounds {
+    /// The share to grant up to.
+    target: u64,
+    /// The share above which to recall.
+    kept: u64,
+    /// What the held spends of its device need of its share.
+    held_shortfall: u64,
+    /// The total of the split's grants beyond which it gets none.
+    grant_room: u64,
 }
 
 impl Ledger {
@@ -87,11 +100,11 @@ pub(super) fn rebalance_shares(ledger: &mut Ledger, inputs: &SplitInputs<'_>, tr
     let is_over_limit = levels.iter().any(|level| level.outstanding > level.get_unreserved());
     // Each connected holder is asked for all that the waiting spends lack, so that the fastest ones decide them.
     let shortfall = levels.iter().map(|level| level.reserved.saturating_sub(level.get_available())).fold(0, u64::max);
+    let reserved =
+        levels.iter().filter(|level| level.reserved > level.get_available()).map(|level| level.reserved).max();
     let is_over_ceiling = ledger.get_outstanding() > ceiling;
-    let (grant_room, held_shortfalls) = subtract_held_spends(inputs, &levels);
 
-    // For each account: the share to grant up to, the share above which to recall, and what its held spends need of it.
-    let bounds: Vec<(u64, u64, u64)> = indexes
+    let bounds: Vec<ShareBounds> = indexes
         .map(|index| {
             let account = &ledger.accounts[index];
             let present_request = if is_absent(account.device) { 0 } else { get_request(index) };
@@ -105,25 +118,24 @@ pub(super) fn rebalance_shares(ledger: &mut Ledger, inputs: &SplitInputs<'_>, tr
             let may_retain = is_active(index) && is_eligible && !is_over_ceiling;
             let excess = if may_retain { account.share.saturating_sub(fair_target) } else { 0 };
             let fair_share = fair_target + transfers.limit_retained(account.holder, excess);
-            let held_shortfall = held_shortfalls.get(&account.device).filter(|_| is_active(index));
-            let held_shortfall = held_shortfall.map_or(0, |amount| account.share.min(*amount));
+            let (grant_room, held_shortfall) = subtract_held_spends(&inputs.held_spends, &levels, account.device);
+            let held_shortfall = if is_active(index) { account.share.min(held_shortfall) } else { 0 };
             if !is_connected(index) {
-                return (0, fair_share, held_shortfall);
+                return ShareBounds { target: 0, kept: fair_share, held_shortfall, grant_room };
             }
             // More than the fair target would be recalled once the holder has disconnected.
             let target = scale_down(get_request(index), reachable_ceiling, connected_requested).min(fair_target);
             let kept = if is_over_limit { target } else { fair_share };
-            (
-                target,
-                if shortfall > 0 { kept.min(ledger.accounts[index].share.saturating_sub(shortfall)) } else { kept },
-                held_shortfall,
-            )
+            let kept = reserved.map_or(kept, |reserved| kept.min(compute_recall_limit(account, shortfall, reserved)));
+            ShareBounds { target, kept, held_shortfall, grant_room }
         })
         .collect();
 
     let is_tolerant = ledger.targets.is_none() && !is_over_ceiling;
-    let mut grantable = ceiling.saturating_sub(ledger.get_outstanding()).min(grant_room);
-    for (account, (target, kept, shortfall)) in ledger.accounts.iter_mut().zip(bounds) {
+    let (ceiling_room, mut granted_total) = (ceiling.saturating_sub(ledger.get_outstanding()), 0);
+    for (account, bounds) in ledger.accounts.iter_mut().zip(bounds) {
+        let ShareBounds { target, kept, held_shortfall: shortfall, grant_room } = bounds;
+        let grantable = ceiling_room.min(grant_room).saturating_sub(granted_total);
         let tolerance = if is_tolerant { kept / RECALL_TOLERANCE_DIVISOR } else { 0 };
         let recall_to = (account.share > kept + tolerance).then_some(kept);
         account.recall_to = recall_to.into_iter().chain((shortfall > 0).then_some(account.share - shortfall)).min();
@@ -135,31 +147,42 @@ pub(super) fn rebalance_shares(ledger: &mut Ledger, inputs: &SplitInputs<'_>, tr
             account.granted = granted;
             account.pending_grant.amount += grant + debt;
             account.share += grant;
-            grantable -= grant;
+            granted_total += grant;
         }
     }
 }
 
-/// Returns what every level's limit and cap leave for grants beside the held spends, and by submitter what a free pool lacks
-/// for those. They count in their order, as far as the limit covers them.
-fn subtract_held_spends(inputs: &SplitInputs<'_>, levels: &[Level<'_>]) -> (u64, BTreeMap<DeviceId, u64>) {
-    let (mut grantable, mut largest_shortfalls) = (u64::MAX, BTreeMap::<DeviceId, u64>::new());
+/// Returns the share that a connected holder may keep while the free pool lacks `shortfall` for the `reserved` spends.
+///
+/// A shortfall that outgrows the current recall means that other spends draw on the pool, and each release would arrive too
+/// late. The holder is then asked for all of `reserved`, until the shortfall has ended.
+fn compute_recall_limit(account: &Account, shortfall: u64, reserved: u64) -> u64 {
+    let limit = account.share.saturating_sub(shortfall);
+    match account.recall_to {
+        Some(recall_to) if limit < recall_to => account.share.saturating_sub(reserved),
+        recall_to => recall_to.unwrap_or(limit),
+    }
+}
+
+/// Returns what every level's limit and cap leave for a grant to `device` beside the held spends, and what a free pool lacks
+/// for its own. They count in their order, as far as the limit covers them. An unapproved one counts only for its submitter.
+fn subtract_held_spends(held_spends: &[HeldSpend], levels: &[Level<'_>], device: DeviceId) -> (u64, u64) {
+    let (mut grantable, mut largest_shortfall) = (u64::MAX, 0);
     for level in levels {
-        let (mut unclaimed, mut shortfalls) = (level.get_unreserved(), BTreeMap::<DeviceId, u64>::new());
-        for (device, Spend { budget, amount }) in &inputs.held_spends {
+        let (mut unclaimed, mut shortfall) = (level.get_unreserved(), 0);
+        for held in held_spends.iter().filter(|held| !held.is_unapproved || held.submitter == device) {
+            let Spend { budget, amount } = &held.spend;
             if level.contains_budget(budget) && *amount <= unclaimed {
-                let shortfall = shortfalls.entry(*device).or_default();
-                *shortfall += amount.saturating_sub(unclaimed.saturating_sub(level.outstanding));
-                largest_shortfalls
-                    .entry(*device)
-                    .and_modify(|largest| *largest = (*shortfall).max(*largest))
-                    .or_insert(*shortfall);
+                if held.submitter == device {
+                    shortfall += amount.saturating_sub(unclaimed.saturating_sub(level.outstanding));
+                }
                 unclaimed -= amount;
             }
         }
+        largest_shortfall = largest_shortfall.max(shortfall);
         grantable = grantable.min(unclaimed.min(level.ledger.definition.escrow).saturating_sub(level.outstanding));
     }
-    (grantable, largest_shortfalls)
+    (grantable, largest_shortfall)
 }
 
 /// Returns what the replaced holders of `device` have, which counts against its target. Otherwise a

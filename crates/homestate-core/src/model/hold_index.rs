@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{ActionId, Cause, ContentHash, Decision, action::compute_hash, get_record_or_hold};
+use super::{
+    ActionId, ActionRecord, Cause, ContentHash, Decision, Policy, action::compute_hash, get_policy, get_record_or_hold,
+};
 use crate::{
     DeviceId, Principal, Result, Role,
     membership::get_device,
@@ -207,15 +209,33 @@ impl HoldIndex {
     }
 }
 
-/// Returns the spends of the actions whose condition [`Condition::holds_amount`], each with its submitter.
-pub(crate) fn list_held_spends(view: &mut dyn ItemView, now_ms: i64) -> Result<Vec<(DeviceId, super::Spend)>> {
-    let mut spends = Vec::new();
+/// The spend of an action whose condition [`Condition::holds_amount`].
+pub(crate) struct HeldSpend {
+    pub submitter: DeviceId,
+    pub spend: super::Spend,
+    /// It waits for an approval, or will once its current condition has ended.
+    pub is_unapproved: bool,
+}
+
+pub(crate) fn list_held_spends(view: &mut dyn ItemView, now_ms: i64) -> Result<Vec<HeldSpend>> {
+    let (mut spends, mut policy) = (Vec::new(), None);
     for (id, entry) in HoldIndex::load(view)?.0.iter().filter(|(_, entry)| now_ms < entry.expires_at_ms) {
         if entry.condition.holds_amount()
-            && let Some(Decision::Held(hold)) = get_record_or_hold(view, id)?.map(|record| record.decision)
+            && let Some(ActionRecord { kind, decision: Decision::Held(hold), .. }) = get_record_or_hold(view, id)?
+            && let Some(spend) = hold.spend
         {
-            spends.extend(hold.spend.map(|spend| (id.device, spend)));
+            let is_unapproved = match (entry.condition, &mut policy) {
+                (Condition::Approval { .. }, _) => true,
+                (Condition::OutboxRoom, _) => false,
+                (_, Some(policy)) => needs_approval(policy, &kind, &spend),
+                (_, policy) => needs_approval(policy.insert(get_policy(view)?), &kind, &spend),
+            };
+            spends.push(HeldSpend { submitter: id.device, spend, is_unapproved });
         }
     }
     Ok(spends)
+}
+
+fn needs_approval(policy: &Policy, kind: &str, spend: &super::Spend) -> bool {
+    policy.get_kind(kind).is_some_and(|terms| terms.needs_approval(Some(spend)))
 }

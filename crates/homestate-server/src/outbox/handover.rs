@@ -17,13 +17,11 @@ use super::{LISTING_RETRY_DELAY, OutboxAuthority, Target};
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 const RENEWAL_TIMEOUT: Duration = Duration::from_secs(4);
-/// The wait for a former leader could use up a shorter retry window.
-const MIN_RETRY_WINDOW_MS: u64 = 30_000;
 
-/// Reports whether an effect for `target` has time for [`ObservedStart::wait_for_predecessor`].
-pub(super) fn can_wait(target: Option<&Target>) -> bool {
+/// Returns how long a new leader waits for its predecessor. It leaves half of a short retry window for the retry.
+fn get_predecessor_timeout(target: Option<&Target>) -> Duration {
     let retry_window_ms = target.and_then(|target| target.get_terms().retry_window_ms);
-    retry_window_ms.is_none_or(|window_ms| window_ms >= MIN_RETRY_WINDOW_MS)
+    retry_window_ms.map_or(RENEWAL_TIMEOUT, |window_ms| RENEWAL_TIMEOUT.min(Duration::from_millis(window_ms / 2)))
 }
 
 /// Renews the start record of `id` whenever another node leads the household, until it is dropped.
@@ -52,13 +50,14 @@ impl ObservedStart {
         authority: &dyn OutboxAuthority,
         household: HouseholdId,
         id: &ActionId,
+        target: Option<&Target>,
     ) -> Option<()> {
         loop {
             if self.term == Some(authority.get_led_term(household)?) {
                 if self.start.is_none() {
                     return Some(());
                 }
-                sleep(RENEWAL_TIMEOUT).await;
+                sleep(get_predecessor_timeout(target)).await;
             }
             let term = authority.get_led_term(household);
             let Ok(Response::Outbox(entries)) = authority.submit_request(household, Request::GetOutbox).await else {

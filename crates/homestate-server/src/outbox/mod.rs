@@ -305,9 +305,8 @@ impl Outbox {
                         request,
                         Request::FinishEffect { .. } | Request::ReleaseEffect { .. } | Request::DeferEffect { .. }
                     );
-                    if handover::can_wait(target)
-                        && !ends_attempt
-                        && Box::pin(observed.wait_for_predecessor(authority, household, id)).await.is_none()
+                    if !ends_attempt
+                        && Box::pin(observed.wait_for_predecessor(authority, household, id, target)).await.is_none()
                     {
                         return TurnEnd::Finished(None);
                     }

@@ -217,17 +217,19 @@ async fn new_leader_waits_for_the_retry_after_that_its_predecessor_received() {
 
 #[tokio::test]
 async fn new_leader_waits_for_a_retry_after_that_its_predecessor_has_yet_to_store() {
-    let (receiver, household) = (Receiver::start(&[(429, "")], Some(3600)).await, Household::create());
-    *receiver.retry_after.lock() = Some("600");
-    run_until_crash(&household, &receiver, 6).await;
-    let link = Link::new(&household, None, None);
-    receiver.build_outbox().dispatch_effects(link.clone(), HOUSEHOLD);
-    tokio::time::sleep(Duration::from_millis(500)).await;
-    let id = ActionId::new("trip", homestate_core::DeviceId::CLOUD);
-    household.submit(Request::DeferEffect { id, delay_ms: 600_000 });
-    // The successor lists the outbox twice, and then checks the effect.
-    wait_until(|| link.step_count.load(Ordering::Relaxed) >= 6).await;
-    assert_eq!(receiver.get_request_count(), 1);
+    for window_s in [3600, 50] {
+        let (receiver, household) = (Receiver::start(&[(429, "")], Some(window_s)).await, Household::create());
+        *receiver.retry_after.lock() = Some("600");
+        run_until_crash(&household, &receiver, 6).await;
+        let link = Link::new(&household, None, None);
+        receiver.build_outbox().dispatch_effects(link.clone(), HOUSEHOLD);
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        let id = ActionId::new("trip", homestate_core::DeviceId::CLOUD);
+        household.submit(Request::DeferEffect { id, delay_ms: 600_000 });
+        // The successor lists the outbox twice, and then checks the effect.
+        wait_until(|| link.step_count.load(Ordering::Relaxed) >= 6).await;
+        assert_eq!(receiver.get_request_count(), 1);
+    }
 }
 
 #[test]

@@ -45,7 +45,7 @@ fn cancel_forgotten_effects(step: &mut Step<'_, '_>, entries: &[Entry]) -> Resul
     let find_position = |request_id: &str| step.holder.lost_submissions.find_position(request_id);
     if contract::stop_forgotten_effects(
         step.transaction,
-        step.principal.device,
+        (step.principal.device, step.process.holder),
         is_tracked,
         find_position,
         has_handler,

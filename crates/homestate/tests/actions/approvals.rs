@@ -332,3 +332,22 @@ fn report_above_the_threshold_is_charged_and_flagged_and_starts_no_effect() {
     assert_eq!(Vec::from_iter(world.effects.iter().map(|effect| effect.spend.as_ref().unwrap().amount)), [10]);
     assert_eq!((contract::get_outbox(&mut world.log).unwrap().len(), world.get_budget().spent), (0, 270));
 }
+
+#[test]
+fn unapproved_spend_withholds_money_only_from_its_submitter() {
+    for fresh_from in [vec![], vec![get_device_id(PHONE)]] {
+        let mut world = World::create_with_shares([200, 0, 200]);
+        world.set_policy(&POLICY.replace("50", "500"));
+        let status = world.submit_and_sync(WATCH, Action { fresh_from, ..build_order("bicycle", 800) });
+        assert_eq!(status.state, ActionState::Held);
+        assert_committed(&world.submit(LAPTOP, build_purchase("groceries", 200)));
+        [LAPTOP, LAPTOP, WATCH, WATCH].into_iter().for_each(|index| world.sync(index));
+        assert_eq!([LAPTOP, WATCH].map(|index| world.get_share(index)), [200, 0]);
+
+        world.sync(PHONE);
+        world.connect(LAPTOP);
+        answer_action(&mut world, PHONE, "bicycle", Verdict::Approved).unwrap();
+        world.deliver_messages();
+        assert_committed(&get_logged_status(&mut world, "bicycle"));
+    }
+}

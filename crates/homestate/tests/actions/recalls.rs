@@ -87,7 +87,7 @@ fn unresponsive_holder_delays_only_one_spend_and_counts_again_once_it_answers() 
     assert_eq!(get_shares(&world), [200, 200, 200]);
     submit_booking(&mut world, "third", 900);
     run_round_trips(&mut world, &[WATCH]);
-    // The late answer has doubled the phone's timeout.
+    // The late answer has lengthened the phone's timeout.
     advance_time(&mut world, 7 * ROUND_TRIP_MS);
     world.deliver_messages();
     assert_committed(&world.get_status(LAPTOP, "third"));
@@ -178,5 +178,45 @@ fn new_leader_waits_for_a_holder_until_its_reconnect_timeout() {
         } else {
             assert_refused(&world.get_status(LAPTOP, "trip"), Reason::OverBudget);
         }
+    }
+}
+
+#[test]
+fn spends_from_the_free_pool_do_not_starve_a_recall() {
+    for small_amount in [1, 20] {
+        let mut world = World::create_with_shares([0, 600, 0]);
+        [LAPTOP, PHONE].into_iter().for_each(|index| world.connect(index));
+        submit_booking(&mut world, "large", 500);
+        // Each release answers a recall that precedes the last small spend.
+        for index in 0..2 {
+            let recall = world.take_cloud_messages(PHONE);
+            let small = build_booking(&format!("small-{index}"), small_amount);
+            world.send_request(homestate_core::contract::Request::SubmitAction(small)).unwrap();
+            world.step_device(PHONE, recall);
+        }
+        run_round_trips(&mut world, &[LAPTOP]);
+        assert_committed(&world.get_status(LAPTOP, "large"));
+        world.deliver_messages();
+        assert_eq!(
+            (world.get_budget().spent, world.get_share(PHONE)),
+            (500 + 2 * small_amount, 500 - 2 * small_amount)
+        );
+    }
+}
+
+#[test]
+fn timeout_of_a_holder_follows_its_measured_round_trip() {
+    for first_delay_ms in [3 * ROUND_TRIP_MS, 10 * ROUND_TRIP_MS] {
+        let mut world = connect_holders();
+        submit_booking(&mut world, "first", 900);
+        run_round_trips(&mut world, &[WATCH]);
+        advance_time(&mut world, first_delay_ms);
+        world.deliver_messages();
+        let amount = (1000 - world.get_budget().spent) * 9 / 10;
+        submit_booking(&mut world, "second", amount);
+        run_round_trips(&mut world, &[WATCH]);
+        advance_time(&mut world, 2 * first_delay_ms - 1);
+        world.deliver_messages();
+        assert_committed(&world.get_status(LAPTOP, "second"));
     }
 }

@@ -422,3 +422,25 @@ fn the_gate_deletes_the_predecessors_of_the_services_refused_actions() {
     assert_eq!(get_values(&world, PHONE, "seat"), ["40"]);
     assert_eq!(world.log.list_items("\0predecessors/", None, 1).unwrap(), []);
 }
+
+#[test]
+fn dependent_waits_for_the_report_of_a_dependency_with_success_writes_and_no_executor() {
+    for (kind, outcome) in
+        ["book", "timer"].into_iter().flat_map(|kind| [(kind, Outcome::Succeeded), (kind, Outcome::Failed)])
+    {
+        let mut world = World::create();
+        let dependency = Action { writes_on_success: build_writes("trip", "booked"), ..Action::new("book", kind) };
+        assert_committed(&world.submit_and_sync(LAPTOP, dependency));
+        let (depends_on, writes) = (vec!["book".into()], build_writes("trip", "announced"));
+        let dependent = Action { depends_on, writes, ..Action::new("announce", kind) };
+        assert_held(&world.submit_and_sync(LAPTOP, dependent), Reason::Dependency);
+        let report = homestate::action::Report { outcome, charged: None, result: None, writes: Vec::new() };
+        world.get_store(LAPTOP).report_outcome("book", report).unwrap();
+        (0..2).for_each(|_| world.sync_all());
+        if outcome == Outcome::Succeeded {
+            assert_eq!(get_values(&world, PHONE, "trip"), ["announced"], "{kind}");
+        } else {
+            assert_refused(&world.get_status(LAPTOP, "announce"), Reason::DependencyFailed);
+        }
+    }
+}

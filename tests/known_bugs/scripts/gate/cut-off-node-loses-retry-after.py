@@ -1,5 +1,5 @@
 # Known issue, rank 3: A webhook is retried before its `Retry-After` if its node dies or is cut off before it has stored
-# the delay. With a retry window below 30 s any leader change can do that.
+# the delay.
 """A node is cut off from its peers just before a webhook's response arrives. Its successor ignores the `Retry-After`.
 
 In the control the node is cut off 2 s after the response.

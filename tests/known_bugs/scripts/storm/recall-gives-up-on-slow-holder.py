@@ -1,5 +1,5 @@
-# Known issue, rank 3: A connected holder's round trip rises to 600 ms after its handshake. A recall times out after 250
-# ms instead of 5 s, and refuses a spend that the holder's share covers.
+# Known issue, rank 3: A connected holder's round trip rises to 600 ms after its handshake. The next recall takes it for
+# vanished after 250 ms, and refuses a spend that the holder's share covers.
 # Not strict: a slow handshake lengthens the timeout.
 """A connected holder's round trip rises to 600 ms after its handshake. The gate takes it for disconnected 250 ms into a
 recall, and refuses a spend that its share covers.

@@ -114,8 +114,8 @@ fn resubmission_after_a_restore_watches_the_reads_again() {
 }
 
 #[test]
-fn restored_store_ends_the_unclaimed_effect_of_a_forgotten_action_and_a_copy_does_not() {
-    for is_copy in [false, true] {
+fn store_ends_the_unclaimed_effect_of_a_forgotten_action_unless_another_coexists() {
+    for (is_copy, is_coexisting) in [(false, false), (true, false), (true, true)] {
         let mut world = World::create_with_shares([0, 0, 0]);
         let (backup, copy) = (world.take_backup(LAPTOP), world.copy_device(LAPTOP));
         let (executor, fresh_from) = (homestate::action::Executor::Device, vec![get_device_id(PHONE)]);
@@ -123,10 +123,36 @@ fn restored_store_ends_the_unclaimed_effect_of_a_forgotten_action_and_a_copy_doe
         assert_held(&world.submit_and_sync(LAPTOP, action), Reason::FreshFrom);
         world.reopen_device(LAPTOP, (!is_copy).then_some(&backup));
         let index = if is_copy { copy } else { LAPTOP };
-        [index, PHONE, index, index, LAPTOP, LAPTOP].into_iter().for_each(|index| world.sync(index));
-        let expected = if is_copy { (Some(Outcome::Succeeded), 100) } else { (Some(Outcome::NotRun), 0) };
+        world.sync(index);
+        if is_coexisting {
+            world.sync(LAPTOP);
+        }
+        [PHONE, index, index].into_iter().for_each(|index| world.sync(index));
+        assert_eq!(world.get_status(index, "trip").outcome, (!is_coexisting).then_some(Outcome::NotRun));
+        (0..2).for_each(|_| world.sync(LAPTOP));
+        let expected = if is_coexisting { (Some(Outcome::Succeeded), 100) } else { (Some(Outcome::NotRun), 0) };
         assert_eq!((world.get_status(LAPTOP, "trip").outcome, world.get_budget().spent), expected);
+        assert_eq!(world.effects.len(), usize::from(is_coexisting));
     }
+}
+
+#[test]
+fn store_keeps_the_unclaimed_effect_that_a_replaced_store_submits_after_the_replacement() {
+    let mut world = World::create();
+    let copy = world.copy_device(LAPTOP);
+    world.sync(copy);
+    world.advance_time(60_000);
+    let (executor, fresh_from) = (homestate::action::Executor::Device, vec![get_device_id(PHONE)]);
+    world.submit(LAPTOP, Action { executor, fresh_from, ..Action::new("trip", "book") });
+    // The original disconnects before its download, so it writes no store record.
+    world.open_link(LAPTOP);
+    world.step_device(LAPTOP, Vec::new());
+    world.run_rounds();
+    world.disconnect(LAPTOP);
+    [PHONE, copy, copy].into_iter().for_each(|index| world.sync(index));
+    assert_committed(&world.get_status(copy, "trip"));
+    (0..2).for_each(|_| world.sync(LAPTOP));
+    assert_eq!(world.get_status(LAPTOP, "trip").outcome, Some(Outcome::Succeeded));
 }
 
 #[test]
@@ -137,7 +163,7 @@ fn renewed_permit_of_a_resubmitted_action_keeps_the_first_expiry() {
         let (executor, fresh_from) = (homestate::action::Executor::Device, vec![get_device_id(PHONE)]);
         let action = Action { executor, fresh_from, expires_in_s: Some(100), ..Action::new("trip", "book") };
         assert_held(&world.submit_and_sync(LAPTOP, action.clone()), Reason::FreshFrom);
-        [PHONE, copy].into_iter().for_each(|index| world.sync(index));
+        [copy, LAPTOP, PHONE, copy].into_iter().for_each(|index| world.sync(index));
         world.advance_time(80_000);
         world.effect_outcome = None;
         assert_committed(&world.submit_and_sync(copy, action));

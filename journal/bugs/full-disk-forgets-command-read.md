@@ -8,6 +8,6 @@
 
 **Fix.** Each command that opens the store reserves an empty file, which is renamed to the marker if that cannot be created. The marker precedes the output.
 
-**Siblings.** A file system that refuses the rename too, such as a read-only one, still gets only a warning. Refusing the output would block the export of a failing disk.
+**Siblings.** A file system that refuses the rename too, [such as a read-only one](read-only-store-forgets-command-read.md).
 
 **Test.** `a_read_without_a_free_block_or_inode_allows_no_later_overwrite`.

@@ -5,9 +5,10 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use homestate::Caller;
 use homestate_core::token::ReadToken;
 use serde::Serialize;
+
+use crate::daemon::ShownReads;
 
 #[derive(Default)]
 pub struct Output {
@@ -35,7 +36,8 @@ impl Output {
         let reads = self
             .reads
             .as_ref()
-            .map(|(directory, tokens)| PendingReads::begin(directory, tokens, self.is_empty_listing));
+            .map(|(directory, tokens)| PendingReads::begin(directory, tokens, self.is_empty_listing))
+            .transpose()?;
         match if is_json { self.json.as_deref().unwrap_or("") } else { self.text.trim_end_matches('\n') } {
             "" => {}
             content => writeln!(io::stdout().lock(), "{content}")?,
@@ -47,22 +49,27 @@ impl Output {
 
 /// The reads of an output that is not printed whole yet. Its reader may run a write after any line.
 pub struct PendingReads<'a> {
-    caller: Caller,
-    tokens: &'a [ReadToken],
-    is_empty: bool,
+    directory: &'a Path,
+    reads: ShownReads,
 }
 
 impl<'a> PendingReads<'a> {
-    /// Call it before the first byte is printed. See [`Caller::begin_reads`].
-    pub fn begin(directory: &Path, tokens: &'a [ReadToken], is_empty: bool) -> Self {
-        let caller = Caller::for_commands(directory);
-        caller.begin_reads(tokens, is_empty);
-        Self { caller, tokens, is_empty }
+    /// Call it before the first byte is printed, and print nothing if it fails. See [`homestate::Caller::begin_reads`].
+    pub fn begin(directory: &'a Path, tokens: &[ReadToken], is_empty: bool) -> io::Result<Self> {
+        let reads = ShownReads { tokens: tokens.to_vec(), is_empty, is_printed: false };
+        reads.record(directory).map(|()| Self { directory, reads })
     }
 
     /// Call it after the last byte is printed.
     pub fn record(self) {
-        self.caller.record_shown_reads(self.tokens, self.is_empty);
+        record_printed_reads(self.directory, self.reads.tokens, self.reads.is_empty);
+    }
+}
+
+/// Call it after the last byte of reads that were begun.
+pub fn record_printed_reads(directory: &Path, tokens: Vec<ReadToken>, is_empty: bool) {
+    if (ShownReads { tokens, is_empty, is_printed: true }).record(directory).is_err() {
+        tracing::warn!("this read is not remembered, so pass its token to a write with --replaces");
     }
 }
 

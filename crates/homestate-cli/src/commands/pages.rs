@@ -65,7 +65,7 @@ pub async fn print_pages<P: Page, O: Operation<Response = P>>(
                 bytes.extend(P::format_entry(&entry).as_bytes());
             }
         }
-        let pending_reads = PendingReads::begin(directory.get_path(), &reads, false);
+        let pending_reads = PendingReads::begin(directory.get_path(), &reads, false)?;
         write_output(bytes, &mut target).await?;
         pending_reads.record();
         let Some(cursor) = next_page else { break Ok(serde_json::to_string(&page)?) };

@@ -103,6 +103,6 @@ pub async fn run_export(scope: Option<String>, directory: &DirectoryArgs) -> Res
         }
     };
     output.flush()?;
-    caller.record_reads(&tokens);
+    crate::output::record_printed_reads(directory.get_path(), tokens, false);
     Ok(Output::default())
 }

@@ -14,7 +14,7 @@ use hyper_util::{
     client::legacy::{Client, connect::HttpConnector},
     rt::TokioExecutor,
 };
-use serde::de::DeserializeOwned;
+use serde::{Serialize, de::DeserializeOwned};
 use tokio::time::{sleep, timeout};
 
 use super::{
@@ -61,8 +61,12 @@ impl DaemonClient {
     }
 
     pub async fn call<O: Operation>(&self, operation: O) -> Result<O::Response> {
-        let body = serde_json::to_vec(&operation).map_err(Error::invalid_input)?;
-        self.read_json(self.send_request(Method::POST, O::NAME, body.into()).await?).await
+        self.post_json(O::NAME, operation).await
+    }
+
+    pub(super) async fn post_json<T: DeserializeOwned>(&self, path: &str, parameters: impl Serialize) -> Result<T> {
+        let body = serde_json::to_vec(&parameters).map_err(Error::invalid_input)?;
+        self.read_json(self.send_request(Method::POST, path, body.into()).await?).await
     }
 
     /// `lines` is a local file, so reading it does not block for long.

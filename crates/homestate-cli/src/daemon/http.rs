@@ -27,6 +27,7 @@ use homestate_api::{
 };
 
 use super::{
+    command_reads::{COMMAND_READS_PATH, record_command_reads},
     delivery::{RecordingBackend, ResponseReads, record_delivered_reads},
     threads::ThreadLimits,
     transfer::{TransferLimits, export_lines, import_lines},
@@ -46,6 +47,7 @@ pub fn build_router(backend: LocalBackend, token: String, approval_token: String
     Router::new()
         .route("/v1/import", post(import_lines))
         .route("/v1/export", get(export_lines))
+        .route(&format!("/v1/{COMMAND_READS_PATH}"), post(record_command_reads))
         .route("/v1/effect/stream", get(stream_effects))
         .route("/v1/{*operation}", any(handle_operation).layer(middleware::from_fn_with_state(budget, limit_memory)))
         .route_layer(Extension(WaitingBudget::default()))

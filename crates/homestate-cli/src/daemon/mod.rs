@@ -1,6 +1,7 @@
 //! `homestate serve`: stays connected, accepts peers, and serves the HTTP API on loopback.
 
 mod client;
+mod command_reads;
 mod connections;
 mod console;
 mod delivery;
@@ -26,6 +27,7 @@ use tokio::{net::TcpListener, time::Instant};
 
 pub use self::{
     client::DaemonClient,
+    command_reads::ShownReads,
     endpoint::{Endpoint, reserve_files},
 };
 use crate::{

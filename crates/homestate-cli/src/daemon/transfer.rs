@@ -224,8 +224,9 @@ pub async fn export_lines(
         let build_spool_error = |error| Error::new(ErrorCode::Internal, format!("cannot send the export: {error}"));
         let begin_reads = |tokens: &[ReadToken]| {
             let caller = backend.get_caller();
-            caller.begin_reads(tokens, false);
+            caller.begin_reads(tokens, false)?;
             let _ = reads_sender.send(caller.is_command().then(|| format_command_reads(tokens)));
+            Ok(())
         };
         let writer = BufWriter::with_capacity(CHUNK_BYTES, &mut output);
         let result = backend.get_device().export_scope(scope.as_deref(), writer, begin_reads);

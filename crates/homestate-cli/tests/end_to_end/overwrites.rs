@@ -2,6 +2,7 @@
 
 mod clients;
 mod properties;
+mod read_only;
 mod unread_versions;
 
 use serde_json::json;

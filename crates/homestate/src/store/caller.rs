@@ -8,7 +8,7 @@ pub(super) mod command_reads;
 mod command_writes;
 mod read_table;
 
-use std::{collections::VecDeque, path::Path, sync::Arc};
+use std::{collections::VecDeque, io, path::Path, sync::Arc};
 
 use homestate_core::{
     Cursor, Version,
@@ -202,12 +202,13 @@ impl Caller {
 
     /// As [`Self::record_read`], for each of `tokens`.
     pub fn record_reads(&self, tokens: &[ReadToken]) {
-        self.record_shown_reads(tokens, false);
+        self.record_shown_reads(tokens, false).unwrap_or_else(|error| tracing::warn!("{error}"));
     }
 
-    /// As [`Self::record_reads`]. With `is_empty`, they have shown no item.
+    /// As [`Self::record_reads`]. With `is_empty`, they have shown no item. After [`Self::begin_reads`], an error can cause a
+    /// conflict, but no overwrite.
     #[doc(hidden)]
-    pub fn record_shown_reads(&self, tokens: &[ReadToken], is_empty: bool) {
+    pub fn record_shown_reads(&self, tokens: &[ReadToken], is_empty: bool) -> io::Result<()> {
         if let Identity::Commands(reads, _) = &self.identity {
             return reads.lock().record_reads(tokens, is_empty);
         }
@@ -222,6 +223,7 @@ impl Caller {
                 Selector::Prefix(_) => {}
             }
         }
+        Ok(())
     }
 
     /// Records a page of the HTTP API's `list`, which has the cursors `page` and `next_page`, and the reads `item_tokens`.

@@ -151,7 +151,7 @@ impl Store {
         &self,
         scope: Option<&str>,
         output: impl io::Write,
-        on_start: impl Fn(&[ReadToken]),
+        on_start: impl Fn(&[ReadToken]) -> io::Result<()>,
     ) -> Result<Vec<ReadToken>> {
         match scope {
             Some(name) if self.list_kept_writes()?.iter().any(|kept| kept.scope == name) => {

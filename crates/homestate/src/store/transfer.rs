@@ -150,14 +150,14 @@ impl ScopedStore<'_> {
 
     /// As [`Store::export_with_tokens`].
     pub fn export_with_tokens(&self, output: impl io::Write) -> Result<(u64, Vec<ReadToken>)> {
-        self.export_snapshot(output, |_| {})
+        self.export_snapshot(output, |_| Ok(()))
     }
 
     /// `on_start` gets the tokens before `output` gets a line.
     pub(super) fn export_snapshot(
         &self,
         mut output: impl io::Write,
-        on_start: impl Fn(&[ReadToken]),
+        on_start: impl Fn(&[ReadToken]) -> io::Result<()>,
     ) -> Result<(u64, Vec<ReadToken>)> {
         let (scope, prefix) = (self.scope, &self.scope.encode_prefix("")?);
         let scope_name = scope.get_id().map(|id| self.find_scope_name(id)).transpose()?;
@@ -172,7 +172,7 @@ impl ScopedStore<'_> {
         let (tokens, salvaged) = self.store.read_snapshot(|transaction| {
             if let Some(mut salvaged) = read_salvaged_items(transaction)? {
                 let tokens = vec![ReadToken::for_prefix(prefix, false, Knowledge::default())];
-                on_start(&tokens);
+                on_start(&tokens)?;
                 salvaged.items.drain(..).try_for_each(&mut write_item)?;
                 return Ok((tokens, Some(salvaged)));
             }
@@ -182,7 +182,7 @@ impl ScopedStore<'_> {
             let prefixes = leaf.as_ref().map_or_else(|| vec![prefix.clone()], |leaf| leaf.list_held_prefixes(prefix));
             let tokens =
                 prefixes.iter().map(|prefix| transaction.get_prefix_token(prefix)).collect::<Result<Vec<_>>>()?;
-            on_start(&tokens);
+            on_start(&tokens)?;
             // A leaf's own unsent write stays exportable after it has unsubscribed. An erased store has only unsent writes.
             let is_own = |item: &Item| item.versions.iter().any(|live| live.device == self.store.principal.device);
             visit_sorted_items(transaction, scope, prefix, |item| {

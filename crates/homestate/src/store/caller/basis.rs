@@ -9,6 +9,8 @@
 //! | Anonymous | Its writes of the same request |
 //! | Commands | They overwrite, except the versions of others that have arrived since a command showed the key |
 
+use std::io;
+
 use homestate_core::{
     Cursor, Version,
     item::{CallerBasis, CallerHistory, CausalContext, Item},
@@ -24,13 +26,15 @@ use crate::{Result, StoreTransaction};
 
 impl Caller {
     /// Call it before the client can have any part of the reads `tokens`, if it may write before [`Self::record_reads`] or
-    /// without that. It then overwrites no later version of their keys. With `is_empty`, they have no item.
+    /// without that. It then overwrites no later version of their keys. With `is_empty`, they have no item. After an
+    /// error the client must get no part of them.
     #[doc(hidden)]
-    pub fn begin_reads(&self, tokens: &[ReadToken], is_empty: bool) {
+    pub fn begin_reads(&self, tokens: &[ReadToken], is_empty: bool) -> io::Result<()> {
         match &self.identity {
-            Identity::Commands(reads, _) => reads.lock().begin_reads(tokens, is_empty),
+            Identity::Commands(reads, _) => reads.lock().begin_reads(tokens, is_empty)?,
             _ => self.reads.lock().begin_listings(tokens),
         }
+        Ok(())
     }
 }
 

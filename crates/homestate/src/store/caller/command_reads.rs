@@ -96,12 +96,18 @@ fn create_marker(directory: &Path) -> io::Result<()> {
     platform::sync_directory(directory)
 }
 
-/// A read must work on a full disk too, so it continues after `error`.
-fn record_lost_read(directory: &Path, error: crate::Error) {
-    match create_marker(directory) {
-        Ok(()) => tracing::warn!("this read is not remembered, so {MARKER_CONSEQUENCE}: {error}"),
-        Err(_) => tracing::warn!("this read is not remembered, so pass its token to a write with --replaces: {error}"),
-    }
+/// A read must work on a full disk too, so it continues after `error`. It fails if nothing can be stored, as on a read-only file system.
+fn record_lost_read(directory: &Path, error: crate::Error) -> io::Result<()> {
+    create_marker(directory).map_err(|cause| {
+        let message = format!(
+            "cannot record this read in {} ({cause}), so a later command could overwrite a version that it does not show; \
+             make that directory writable, or read through the HTTP API",
+            directory.display()
+        );
+        io::Error::new(cause.kind(), message)
+    })?;
+    tracing::warn!("this read is not remembered, so {MARKER_CONSEQUENCE}: {error}");
+    Ok(())
 }
 
 impl Caller {
@@ -159,7 +165,7 @@ impl CommandReads {
     }
 
     /// Records those of `tokens` whose keys a command would otherwise overwrite, so it never adds a version to a basis.
-    pub fn begin_reads(&mut self, tokens: &[ReadToken], is_empty: bool) {
+    pub fn begin_reads(&mut self, tokens: &[ReadToken], is_empty: bool) -> io::Result<()> {
         let ids = Vec::from_iter(tokens.iter().map(|token| build_row_id(RowKind::Key, token.read.get_name())));
         if !ids.is_empty()
             && let Err(error) = self.load_rows(Some(&ids))
@@ -172,13 +178,13 @@ impl CommandReads {
                 .then(|| token.clone().with_coverage(Coverage::NoItems)),
         };
         let first_reads = Vec::from_iter(tokens.iter().filter_map(convert_first_read));
-        self.record_reads(&first_reads, is_empty);
+        self.record_reads(&first_reads, is_empty)
     }
 
     /// A prefix token without items is the start of a listing. With `is_empty`, the reads have shown nothing.
-    pub fn record_reads(&mut self, tokens: &[ReadToken], is_empty: bool) {
+    pub fn record_reads(&mut self, tokens: &[ReadToken], is_empty: bool) -> io::Result<()> {
         if tokens.is_empty() {
-            return;
+            return Ok(());
         }
         self.queried_keys.clear();
         let (directory, path) = (&self.directory, self.directory.join(FILE_NAME));
@@ -195,7 +201,7 @@ impl CommandReads {
             create_file(directory)?;
             Ok(insert_rows(&path, tokens, is_empty)?)
         };
-        store_rows().unwrap_or_else(|error| record_lost_read(directory, error));
+        store_rows().or_else(|error| record_lost_read(directory, error))
     }
 
     /// Returns groups of reads that cover `key`. A write supersedes only what every group has seen. The caller sets their origin.

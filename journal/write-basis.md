@@ -43,14 +43,13 @@ A `DaemonClient` could have been a named caller. But a named caller's read count
 another task overwrite, where 0.4.0 answered 409. Short-lived clients would also evict the daemon's 64 callers. So it is a session: the
 store knows its writes, and no read. For the same reason a binding's reads only narrow what its operations supersede.
 
-## Not fixed
+## Limits
 
-- A held action that commits after its caller's later write conflicts with it (K16). So do `writes_on_success` after a later put, and
-  a report's `writes` with the `writes_on_success` of the same key.
-- During a restore hold, a write ahead of the download of its caller's action [stays in conflict](write-before-the-download.md) (K27).
-  For an anonymous client that conflict is now the rule.
-- After the upgrade, a command that has shown a key conflicts with the write of an action that 0.4.0 had left held.
-- A plain put with a newer replica's token contests a commit that its reader had and its device lacked.
+- A held action that commits after its caller's later write [conflicts with it](limits/reordered-held-actions.md) (K16). So do
+  `writes_on_success` after a later put.
+- After the upgrade, a command that has shown a key conflicts with the write of an action that
+  [0.4.0 had left held](limits/what-earlier-releases-did-not-record.md).
+- An anonymous client has no versions of its own, so its write [ahead of the download](write-before-the-download.md) of its action's is a conflict.
 
 K26, two equal versions after two reports of success, did not reproduce on 0.4.0: `contract/repetition.rs` retires one.
 `two_reports_of_success_leave_one_version` passes there too. I had built a second mechanism before I ran that test, and deleted it.

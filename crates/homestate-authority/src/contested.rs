@@ -5,10 +5,11 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use homestate_core::{
     DeviceId, Error, Position, Result,
+    batch::WriteHeader,
     contract::{self, ActionId, ContestedCause, ContestedWatches},
     encoding::{decode_positions, encode_positions},
     system::{self, SystemKey},
-    token::SelectorSet,
+    token::{NEWER_READ_PREFIX, NewerReads, SelectorSet},
     view::ItemView,
 };
 use roaring::RoaringTreemap;
@@ -56,8 +57,15 @@ impl Evaluator<'_> {
         if oldest_read == u64::MAX {
             return Ok(());
         }
+        let mut newer_reads = NewerReads::default();
+        let declarations = SelectorSet::for_prefixes([NEWER_READ_PREFIX]);
+        overlay.visit_headers(&declarations, |header| _ = newer_reads.add_declaration(header));
+        let get_seen_position = newer_reads.resolve_positions(overlay)?;
         let contested = watches.take_contested(overlay, oldest_read, now_ms, |overlay, selectors, visit| {
-            overlay.visit_headers(selectors, visit)
+            overlay.visit_headers(selectors, |header| match get_seen_position(header) {
+                read_position if read_position == header.read_position => visit(header),
+                read_position => visit(&WriteHeader { read_position, ..header.clone() }),
+            })
         })?;
         if contested.is_empty() { Ok(()) } else { self.contest_actions(contested) }
     }

@@ -1,13 +1,14 @@
 //! Applies the [`Overwrites`] of an uploaded batch.
 
 use homestate_core::{
-    DeviceId, Error, Result,
-    batch::Batch,
+    DeviceId, Error, Result, Version,
+    batch::{Batch, Operation},
     contract::{MAX_OVERWRITES, OVERWRITES_PREFIX, Overwrites},
+    delegation::{Delegation, DelegationScope},
     restore, system,
     view::ItemView,
 };
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Candidate, MarkerRules, Overlay, retire_live_versions};
 
@@ -15,8 +16,17 @@ use super::{Candidate, MarkerRules, Overlay, retire_live_versions};
 #[derive(Default)]
 pub(super) struct UploadedOverwrites {
     item_keys: Vec<String>,
-    /// Each has the device that declared it.
-    declared: Vec<(DeviceId, Overwrites)>,
+    declared: Vec<Declaration>,
+}
+
+struct Declaration {
+    device: DeviceId,
+    version: Version,
+    overwrites: Overwrites,
+    /// The rights of the later writes.
+    delegation: Option<Delegation>,
+    /// For each of `overwrites`, whether the later write is a delete.
+    are_deletes: Vec<bool>,
 }
 
 impl UploadedOverwrites {
@@ -24,41 +34,51 @@ impl UploadedOverwrites {
     pub fn read(batch: &Batch, rules: &MarkerRules, candidates: &[Candidate]) -> Result<Self> {
         let forbidden = candidates.iter().filter(|candidate| candidate.is_unauthorized);
         let forbidden_keys = FxHashSet::from_iter(forbidden.map(|candidate| &candidate.key));
-        let (mut uploaded, mut written_keys) = (Self::default(), FxHashSet::default());
+        let (mut uploaded, mut writes, mut scope) = (Self::default(), FxHashMap::default(), DelegationScope::default());
         batch.visit_writes(|entry, value| {
-            let header = entry.header;
+            let (delegation, header) = (scope.visit_write(&entry.header), entry.header);
             if !header.key.starts_with(OVERWRITES_PREFIX) {
-                written_keys.insert(header.key.to_owned());
+                writes.insert(header.key.to_owned(), (header.operation == Operation::Delete, delegation));
             } else if let Ok(Overwrites(mut versions)) = system::decode_value(value) {
                 versions.retain(|(key, _)| {
-                    written_keys.contains(key) && !forbidden_keys.contains(key) && !system::is_system_key(key)
+                    writes.contains_key(key) && !forbidden_keys.contains(key) && !system::is_system_key(key)
                 });
                 // A lost log has already judged a write to which it gave a position.
                 versions.truncate(if rules.positioned_versions.contains(header.version) { 0 } else { MAX_OVERWRITES });
-                uploaded.declared.push((header.device, Overwrites(versions)));
+                uploaded.declared.push(Declaration {
+                    device: header.device,
+                    version: header.version,
+                    delegation: versions.iter().find_map(|(key, _)| writes[key].1.clone()),
+                    are_deletes: versions.iter().map(|(key, _)| writes[key].0).collect(),
+                    overwrites: Overwrites(versions),
+                });
                 uploaded.item_keys.push(header.key.to_owned());
             }
             if header.ends_transaction {
-                written_keys.clear();
+                writes.clear();
             }
             Ok::<_, Error>(())
         })?;
+        uploaded.declared.retain(|declaration| !declaration.overwrites.0.is_empty());
         Ok(uploaded)
     }
 
-    /// Call it after the batch is appended. A restore hold keeps the conflicts, because a missing report may have a
-    /// policy that forbids the later write.
+    /// Call it after the batch is appended. A restore hold [defers](Overwrites::defer) the retirements.
     pub fn apply(self, overlay: &mut Overlay<'_>) -> Result<()> {
         let (is_held, mut replaced) = (restore::get_awaited_devices(overlay)?.is_some(), Vec::new());
-        for (device, Overwrites(versions)) in self.declared.into_iter().filter(|_| !is_held) {
-            for (key, version) in versions {
-                let item = overlay.get_item(&key)?;
-                let is_own = item.versions.iter().any(|live| (live.version, live.device) == (version, device));
-                replaced.extend(is_own.then_some((key, version)));
+        for Declaration { device, overwrites, .. } in self.declared.iter().filter(|_| !is_held) {
+            for (key, version) in &overwrites.0 {
+                let item = overlay.get_item(key)?;
+                let is_own = item.versions.iter().any(|live| (live.version, live.device) == (*version, *device));
+                replaced.extend(is_own.then(|| (key.clone(), *version)));
             }
         }
         overlay.run_transaction(DeviceId::CLOUD, |overlay| {
             retire_live_versions(overlay, replaced)?;
+            for declaration in self.declared.into_iter().filter(|_| is_held) {
+                let Declaration { device, version, overwrites, delegation, are_deletes } = declaration;
+                overwrites.defer(overlay, (device, version), delegation, are_deletes)?;
+            }
             self.item_keys.iter().try_for_each(|key| system::delete_value(overlay, key))
         })
     }

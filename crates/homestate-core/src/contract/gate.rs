@@ -15,6 +15,7 @@ use super::{
     log_gap, outbox,
     permit::request_permit,
     relations::{Readiness, RelatedWrites, check_dependencies},
+    resume::find_queued_reply,
     success_writes::{find_pending_predecessors, store_success_writes},
     suspension::find_suspension,
     sync_wait::{SyncWaits, WaitingAction},
@@ -154,6 +155,9 @@ pub(super) fn evaluate_action(context: &mut Context<'_>, mut input: GateInput) -
     }
     if input.content.submission.get_group().is_some() {
         return evaluate_group(context, input).map(GateOutput::Answered);
+    }
+    if is_stored && let Some(reply) = find_queued_reply(context, &input)? {
+        return Ok(GateOutput::Answered(reply));
     }
     // The device has compared the overtaken writes only with the grant that its own policy names.
     if let Some(cursor) = input.attempt.overtaking_cursor

@@ -5,9 +5,10 @@
 //! and notes in the record what it has credited.
 
 use super::{
-    ACTION_PREFIX, ActionId, ActionRecord, Cause, Commit, ContentHash, EffectResult, Executor, Report, Transition,
-    WriteId, apply_transition, check_write_permission, get_record, is_same_content,
+    ACTION_PREFIX, ActionId, ActionRecord, Cause, Commit, ContentHash, EffectResult, Executor, Report, Submission,
+    Transition, WriteId, apply_transition, check_write_permission, get_record, is_same_content,
     permit::skip_stopped_effect,
+    success_writes::supersede_success_writes,
     write_basis::{UnreadWrite, WriteBases},
 };
 use crate::{
@@ -69,7 +70,10 @@ pub fn report_outcome(
     report: Report,
     options: &BasisOptions,
 ) -> Result<ActionRecord> {
-    report.prepare(transaction, principal.device, options)?.apply(transaction, principal, id, record)
+    let mut prepared = report.prepare(transaction, principal.device, options)?;
+    // A principal without a store is one writer.
+    prepared.follow_success_writes(transaction, (id, &record), None, |_| id.device == principal.device)?;
+    prepared.apply(transaction, principal, id, record)
 }
 
 /// A [`Report`] whose writes have a basis, so that they never overwrite a write that arrives later.
@@ -106,6 +110,27 @@ impl Report {
 impl PreparedReport {
     pub fn get_writes_mut(&mut self) -> &mut [PreparedWrite] {
         &mut self.writes
+    }
+
+    /// Makes the writes whose key satisfies `is_own` supersede the `writes_on_success` that this report applies. Call it directly
+    /// before [`Self::apply`], as the submitter of `id`. `submission` is as for [`super::apply_success_writes`].
+    pub fn follow_success_writes(
+        &mut self,
+        transaction: &mut dyn Transaction,
+        (id, record): (&ActionId, &ActionRecord),
+        submission: Option<&Submission>,
+        is_own: impl Fn(&str) -> bool,
+    ) -> Result<()> {
+        let writes = Vec::from_iter(self.writes.iter_mut().filter(|write| is_own(&write.key)));
+        if writes.is_empty() {
+            return Ok(());
+        }
+        let mut record = record.clone();
+        match record.decision.apply(Transition::Report(self.result.clone(), self.report_hash)) {
+            Ok(_) => supersede_success_writes(transaction, (id, &record), submission, writes),
+            // `apply` tells a repetition from a contradiction.
+            Err(_) => Ok(()),
+        }
     }
 
     /// See [`report_outcome`]. The record names only the last report, so one with writes or a result gets a receipt.

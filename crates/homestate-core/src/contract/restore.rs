@@ -1,9 +1,12 @@
 //! What a cloud restore and a device's removal do to actions. [`crate::restore`] decides when a hold begins and ends.
 
+mod deferred_overwrites;
+
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+use self::deferred_overwrites::{apply_deferred_overwrites, has_deferred_overwrites};
 use super::{
     ACTION_PREFIX, ActionId, ActionRecord, Cause, Commit, Consistency, Executor, Outcome, Predecessors, Process,
     Reason, Submission, WriteId, get_record,
@@ -142,7 +145,8 @@ fn list_reported_writes(view: &mut dyn ItemView) -> Result<Vec<Item>> {
 }
 
 /// Applies the reported writes whose originals no store had. They take new versions, so this waits for the end of the
-/// hold, until which the originals may return. Those that the transaction has no room for stay due.
+/// hold, until which the originals may return. Then it applies the [`deferred_overwrites`]. Those that the transaction has no
+/// room for stay due.
 pub fn apply_reported_writes(context: &mut Context<'_>) -> Result<()> {
     let transaction = &mut *context.transaction;
     if restore::get_awaited_devices(transaction)?.is_some() {
@@ -171,11 +175,11 @@ pub fn apply_reported_writes(context: &mut Context<'_>) -> Result<()> {
         }
         system::delete_value(transaction, &item.key)?;
     }
-    Ok(())
+    apply_deferred_overwrites(transaction)
 }
 
 pub fn has_due_reported_writes(transaction: &mut dyn Transaction) -> Result<bool> {
-    Ok(!transaction.list_items(REPORTED_WRITES_PREFIX, None, 1)?.is_empty()
+    Ok((!transaction.list_items(REPORTED_WRITES_PREFIX, None, 1)?.is_empty() || has_deferred_overwrites(transaction)?)
         && restore::get_awaited_devices(transaction)?.is_none())
 }
 

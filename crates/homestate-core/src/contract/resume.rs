@@ -148,6 +148,30 @@ pub fn resume_action(context: &mut Context<'_>, id: &ActionId) -> Result<()> {
     }
 }
 
+/// Returns the answer to a repeated request that must not decide its held action, or its group. The gate is about to resume
+/// that, behind earlier actions of its submitter, whose writes it then supersedes.
+pub(super) fn find_queued_reply(context: &mut Context<'_>, input: &GateInput) -> Result<Option<GateReply>> {
+    let (id, submission) = (&input.id, &input.content.submission);
+    if !input.is_requested || input.followers.iter().chain([submission]).all(|own| own.iter_writes().next().is_none()) {
+        return Ok(None);
+    }
+    let is_member =
+        |other: &ActionId| other == id || submission.get_group().is_some_and(|group| group.contains(&other.request_id));
+    let mut entries = HoldIndex::load(context.transaction)?.0;
+    entries.retain(|(other, _)| other.device == id.device);
+    let Some(offset @ 1..) = entries.iter().position(|(other, _)| is_member(other)) else { return Ok(None) };
+    let own = entries.drain(offset..).filter(|(other, _)| is_member(other)).collect();
+    // An action that waits for a recall is due in every round.
+    entries.retain(|(_, entry)| !matches!(entry.condition, Condition::Recall { .. }));
+    for entries in [own, entries] {
+        if HoldIndex(entries).list_due_actions(context)?.is_empty() {
+            return Ok(None);
+        }
+    }
+    let record = get_record_or_hold(context.transaction, id)?.filter(ActionRecord::is_held);
+    Ok(record.map(|record| GateReply::Held { record, decision_delay_ms: None }))
+}
+
 /// Leaves an action whose evaluation failed to its submitter's next request, or else to its expiry.
 pub fn postpone_action(context: &mut Context<'_>, id: &ActionId) -> Result<()> {
     let entry =

@@ -180,6 +180,35 @@ pub fn apply_success_writes(
     writes.map_or(Ok(()), |writes| writes.apply(transaction, id, record))
 }
 
+/// Applies the `writes_on_success` of `id` ahead of the `later` writes of the report that gives it `record`, if they share a key.
+/// Those then supersede them. `submission` is as for [`apply_success_writes`].
+pub(super) fn supersede_success_writes(
+    transaction: &mut dyn Transaction,
+    (id, record): (&ActionId, &ActionRecord),
+    submission: Option<&Submission>,
+    later: Vec<&mut PreparedWrite>,
+) -> Result<()> {
+    // The authority may be applying those of a webhook too. It then retires one of the copies.
+    let is_webhook = record.get_commit().is_some_and(|commit| commit.executor == Executor::Cloud);
+    let stored = match submission.filter(|_| !is_webhook) {
+        Some(submission) => SuccessWrites::from_submission(transaction, submission)?,
+        None => SuccessWrites::load(transaction, id)?,
+    };
+    let keys = FxHashSet::from_iter(later.iter().map(|write| &write.key));
+    let Some(stored) = stored.filter(|stored| stored.writes.iter().any(|write| keys.contains(&write.key))) else {
+        return Ok(());
+    };
+    stored.apply(transaction, id, record)?;
+    let own = WriteId::for_success(&id.request_id).list_all_versions(transaction, id.device)?;
+    let own = FxHashSet::from_iter(own);
+    for write in later {
+        let mut versions = transaction.get_versions(&write.key)?.get_version_ids();
+        versions.retain(|version| own.contains(version) && !write.basis.supersedes.contains(version));
+        write.basis.supersedes.extend(versions);
+    }
+    Ok(())
+}
+
 /// Applies or discards the writes of an action whose outcome is final.
 pub(super) fn settle_success_writes(context: &mut Context<'_>, id: &ActionId, record: &ActionRecord) -> Result<()> {
     if record.get_commit().is_some_and(Commit::may_yet_succeed) {

@@ -137,7 +137,7 @@ fn list_writes_under_reads(replica: &mut (impl Replica + ?Sized), message: &Mess
 /// If `message` submits a spend, returns the pending system writes. A report, a counter or a record may each change what
 /// the budget has left, so only the kinds that accompany ordinary writes are exempt.
 fn list_writes_ahead_of_spend(replica: &mut (impl Replica + ?Sized), message: &Message) -> Result<Vec<Version>> {
-    use SystemKey::{Acknowledged, Delegation, Overwrites, Receipt, SyncTime, SyncedPosition};
+    use SystemKey::{Acknowledged, Delegation, NewerRead, Overwrites, Receipt, SyncTime, SyncedPosition};
     let mut versions = Vec::new();
     if let Some((Request::Contract(model::Request::Submit { submission, .. }), _)) = message.get_request()
         && submission.spend.is_some()
@@ -146,7 +146,7 @@ fn list_writes_ahead_of_spend(replica: &mut (impl Replica + ?Sized), message: &M
         replica.scan_changes(head, &selectors, &mut |key, version, _| {
             let is_exempt = matches!(
                 SystemKey::find(key),
-                Some(Acknowledged | Delegation | Overwrites | Receipt | SyncTime | SyncedPosition)
+                Some(Acknowledged | Delegation | NewerRead | Overwrites | Receipt | SyncTime | SyncedPosition)
             );
             versions.extend((!is_exempt).then_some(version));
         })?;

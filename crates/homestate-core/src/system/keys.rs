@@ -137,6 +137,8 @@ declare_system_keys! {
     LeafSummaries = "leaf-summaries", Authority, Household, ByValue;
     /// Names the versions of an action that a write replaces before its device has them.
     Overwrites = "overwrites", Both, Household, First;
+    /// Such versions, until the end of a restore hold.
+    DeferredOverwrites = "deferred-overwrites", Authority, Household, First;
     /// The spends of lost commits whose amounts a guard lacks.
     UnknownSpends = "unknown-spends", Both, Household, First;
     /// Deleted at once: declares the rights of the writes that follow.
@@ -175,6 +177,8 @@ declare_system_keys! {
     AcknowledgedByCopy = "acknowledged-by-copy", Device, Household, First;
     /// The same, for the writes of an action.
     AcknowledgedByAction = "acknowledged-by-action", Device, Household, First;
+    /// Deleted at once: the cursor of a newer replica, at which the token of a write was read.
+    NewerRead = "newer-read", Device, Household, First;
     /// The highest position of a purged tombstone.
     PurgeHorizon = "purge", Authority, Household, ByValue;
     /// Written with each retirement that may change a user item.

@@ -1,6 +1,7 @@
 //! Read tokens: what a `get` or `list` saw, and what a write that names it supersedes.
 
 mod lost_log;
+mod newer_reads;
 mod point;
 mod read_set;
 mod selector_map;
@@ -16,6 +17,7 @@ use smallvec::SmallVec;
 pub(crate) use self::selector_map::SelectorMap;
 pub use self::{
     lost_log::{LostLog, translate_lost_cursor},
+    newer_reads::{NEWER_READ_PREFIX, NewerReads},
     point::{JournalRange, Origin, ReadPoint},
     read_set::{ReadSet, has_seen},
 };

@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use homestate_core::{
     Version,
-    contract::{self, ActionId, ActionRecord, Overwrites, Submission, is_same_content},
+    contract::{self, ActionId, ActionRecord, Overwrites, PreparedReport, Submission, is_same_content},
+    item::OnUnread,
     token::has_seen,
     view::ItemView,
 };
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
     entry::{Entry, Submitter},
@@ -72,13 +73,49 @@ pub(crate) fn declare_overwrites<'a>(
 }
 
 /// As [`contract::apply_success_writes`]. The writes belong to the action's submitter, and not to the caller that has reported
-/// its outcome. The authority applies them instead if this store lacks what a read of the action has returned.
+/// its outcome.
 pub(super) fn apply_success_writes(
     transaction: &mut StoreTransaction<'_>,
     id: &ActionId,
     record: &ActionRecord,
-    mut submission: Option<&Submission>,
+    submission: Option<&Submission>,
 ) -> Result<()> {
+    let submission = filter_applicable_submission(transaction, submission)?;
+    Ok(transaction
+        .write_without_caller(|transaction| contract::apply_success_writes(transaction, id, record, submission))?)
+}
+
+/// As [`PreparedReport::follow_success_writes`], if the caller of `transaction` has submitted this device's action `id`, or
+/// overwrites.
+pub(super) fn follow_success_writes(
+    transaction: &mut StoreTransaction<'_>,
+    report: &mut PreparedReport,
+    (id, record): (&ActionId, &ActionRecord),
+    entry: Option<&Entry>,
+) -> Result<()> {
+    let owns_all = transaction.get_basis_options().on_unread == OnUnread::Overwrite
+        || entry.is_some_and(|entry| entry.is_from_caller(transaction));
+    let mut own_keys = FxHashSet::default();
+    for write in report.get_writes_mut() {
+        if owns_all || is_own_action(transaction, &write.key, &id.request_id)? {
+            own_keys.insert(write.key.clone());
+        }
+    }
+    if own_keys.is_empty() {
+        return Ok(());
+    }
+    let submission = filter_applicable_submission(transaction, entry.map(|entry| &*entry.submission))?;
+    Ok(transaction.write_without_caller(|transaction| {
+        report.follow_success_writes(transaction, (id, record), submission, |key| own_keys.contains(key))
+    })?)
+}
+
+/// Returns `None` if only the stored `writes_on_success` of `submission` may be applied, as when this store lacks what a read
+/// of the action has returned.
+fn filter_applicable_submission<'a>(
+    transaction: &mut StoreTransaction<'_>,
+    mut submission: Option<&'a Submission>,
+) -> Result<Option<&'a Submission>> {
     if let Some(Submission { reads, cursor, extension, .. }) = submission
         && !extension.writes_on_success.is_empty()
     {
@@ -93,6 +130,5 @@ pub(super) fn apply_success_writes(
             submission = None;
         }
     }
-    Ok(transaction
-        .write_without_caller(|transaction| contract::apply_success_writes(transaction, id, record, submission))?)
+    Ok(submission)
 }

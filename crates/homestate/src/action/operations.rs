@@ -14,7 +14,7 @@ use tokio::sync::{broadcast, watch};
 use super::{
     EffectHandler, HandlerLock,
     coordinator::Step,
-    early_writes::apply_success_writes,
+    early_writes::{apply_success_writes, follow_success_writes},
     entry::Entry,
     lost_cancellations::{read_lost_status, save_cancellation},
     progress::{advance_actions, cancel_entry, record_late_cancellation},
@@ -152,7 +152,7 @@ impl Store {
             }
             decided.iter().try_for_each(|(_, record)| check_reported_charge(step, record, report))?;
             check_report_quota(step.transaction, report)?;
-            let prepared = match prepared {
+            let mut prepared = match prepared {
                 Some((mut prepared, predecessors)) => {
                     predecessors.supersede_versions(
                         step.transaction,
@@ -168,10 +168,14 @@ impl Store {
             };
             let status = match decided {
                 Some((id, record)) => {
+                    let is_submitter = id.device == step.principal.device;
+                    let entry = find_entry(entries, &id.request_id).map(|index| &entries[index]);
+                    if is_submitter {
+                        follow_success_writes(step.transaction, &mut prepared, (&id, &record), entry)?;
+                    }
                     let record = prepared.apply(step.transaction, step.principal, &id, record)?;
-                    if id.device == step.principal.device {
-                        let submission = find_entry(entries, &id.request_id).map(|index| &*entries[index].submission);
-                        apply_success_writes(step.transaction, &id, &record, submission)?;
+                    if is_submitter {
+                        apply_success_writes(step.transaction, &id, &record, entry.map(|entry| &*entry.submission))?;
                     }
                     record.get_status(&id)
                 }

@@ -5,7 +5,7 @@ use homestate_core::{
     Version, contract,
     item::{Item, LiveVersion, PreparedWrite},
     limits,
-    token::{Coverage, ReadToken},
+    token::{Coverage, NewerReads, ReadToken},
     view::ItemView,
 };
 
@@ -194,10 +194,23 @@ impl StoreTransaction<'_> {
                 let prepared = this.prepare_write(write)?;
                 this.add_permitted_write(prepared)
             });
-            let versions = versions.collect::<Result<_>>()?;
+            let versions = versions.collect::<Result<Vec<_>>>()?;
+            this.declare_newer_reads(writes, &versions)?;
             let keys = writes.iter().filter(|write| write.replaces.is_none()).map(|write| write.key.as_str());
             crate::action::declare_overwrites(this, keys).map(|()| versions)
         })
+    }
+
+    /// Declares the tokens of `writes`, which have `versions`, that were read beyond the cursor of this store.
+    fn declare_newer_reads(&mut self, writes: &[Write], versions: &[Version]) -> Result<()> {
+        let mut reads = NewerReads::default();
+        for (write, version) in writes.iter().zip(versions).filter(|_| !self.state.is_repairing) {
+            let cursor = write.replaces.as_ref().map(|token| token.point.knowledge.cursor);
+            if let Some(cursor) = cursor.filter(|cursor| cursor.position > self.state.head.position) {
+                reads.add_write(*version, cursor);
+            }
+        }
+        Ok(reads.store(self)?)
     }
 
     pub(super) fn add_permitted_write(&mut self, write: PreparedWrite) -> Result<Version> {

@@ -31,6 +31,8 @@ pub enum WriteKind {
     Group,
     SuccessWrite,
     Report,
+    /// A report of an action whose `writes_on_success` have the same key.
+    ReportAfterSuccessWrite,
 }
 
 /// `value` is unique, and is also the request id.
@@ -55,6 +57,9 @@ impl WriteRequest<'_> {
                 (action["writes_on_success"], action["executor"]) = (json!([self.build_write()]), executor.into())
             }
             WriteKind::Report => {}
+            WriteKind::ReportAfterSuccessWrite => {
+                action["writes_on_success"] = json!([{ "key": self.key, "value": "intermediate" }])
+            }
             _ => action["writes"] = json!([self.build_write()]),
         }
         action
@@ -64,8 +69,12 @@ impl WriteRequest<'_> {
         json!({ "group_id": format!("group-{}", self.value), "actions": [self.build_action("none")] })
     }
 
+    fn needs_report(&self) -> bool {
+        matches!(self.kind, WriteKind::SuccessWrite | WriteKind::Report | WriteKind::ReportAfterSuccessWrite)
+    }
+
     fn build_report(&self) -> Value {
-        let writes = Vec::from_iter((self.kind == WriteKind::Report).then(|| self.build_write()));
+        let writes = Vec::from_iter((self.kind != WriteKind::SuccessWrite).then(|| self.build_write()));
         json!({ "outcome": "succeeded", "writes": writes })
     }
 }
@@ -127,10 +136,7 @@ impl<T: OperationClient> Client for T {
         let Some(status) = status else { return Some(false) };
         assert_eq!(status["state"], "committed", "{status}");
         let report = json!({ "request_id": value, "report": request.build_report(), "overwrite": overwrite });
-        Some(
-            !matches!(kind, WriteKind::SuccessWrite | WriteKind::Report)
-                || self.call("action/report", report).is_some(),
-        )
+        Some(!request.needs_report() || self.call("action/report", report).is_some())
     }
 }
 
@@ -231,7 +237,7 @@ impl Client for Library {
                 self.runtime.block_on(device.run_action(action, timeout)).unwrap();
             }
         }
-        if matches!(request.kind, WriteKind::SuccessWrite | WriteKind::Report) {
+        if request.needs_report() {
             let report = serde_json::from_str(&request.build_report().to_string()).unwrap();
             assert_eq!(device.report_outcome(request.value, report).unwrap().outcome, Some(Outcome::Succeeded));
         }
@@ -266,7 +272,7 @@ impl Client for Device {
             WriteKind::Group => {
                 self.run_with_input(&["action", "submit-group", "-"], request.build_group().to_string())
             }
-            WriteKind::Report => return None,
+            WriteKind::Report | WriteKind::ReportAfterSuccessWrite => return None,
             _ => self.submit_action(&request.build_action("device"), &["--exec", "true", "--timeout", "60"]),
         };
         result.expect_json(0);
@@ -296,7 +302,7 @@ impl Client for Agent {
         let result = match kind {
             WriteKind::Put => self.call_tool("remember", json!({ "key": key, "value": value, "overwrite": overwrite })),
             WriteKind::Delete => self.call_tool("forget", json!({ "key": key, "overwrite": overwrite })),
-            WriteKind::Import | WriteKind::Report => return None,
+            WriteKind::Import | WriteKind::Report | WriteKind::ReportAfterSuccessWrite => return None,
             _ if overwrite => return None,
             WriteKind::Group => self.call_tool("submit_group", request.build_group()),
             _ => self.call_tool("submit_action", request.build_action("device")),

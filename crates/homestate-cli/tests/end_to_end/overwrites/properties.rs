@@ -171,6 +171,9 @@ impl<'a> Case<'a> {
     fn write_key(&mut self) {
         let (kind, value) = (*WRITE_KINDS.choose(&mut self.random).unwrap(), self.build_value("client"));
         let overwrite = self.random.random_ratio(1, if self.has_identity { 8 } else { 2 });
+        // The `writes_on_success` of a client without an identity are not its own.
+        let adds_success_write = kind == WriteKind::Report && self.seed % 2 == 1 && (self.has_identity || overwrite);
+        let kind = if adds_success_write { WriteKind::ReportAfterSuccessWrite } else { kind };
         let request = WriteRequest { kind, key: &self.key, value: &value, overwrite };
         let Some(is_saved) = self.client.write(&request) else { return };
         self.steps.push(format!("{request:?}, saved: {is_saved}"));

@@ -7,7 +7,7 @@ use homestate_core::{
     batch::{Operation, WriteHeader},
     knowledge::VersionVector,
     restore::Reuploads,
-    token::{Read, ReadSet, Selector},
+    token::{NEWER_READ_PREFIX, NewerReads, Read, ReadSet, Selector},
 };
 use rustc_hash::FxHashSet;
 
@@ -113,14 +113,23 @@ impl Watches {
         let device = transaction.get_store().get_principal().device;
         let (mut changes, mut own_changes, mut device_changes) = (Vec::new(), Vec::new(), Vec::new());
         let filter = self.index.load_filter(transaction)?;
-        let (after, is_watched) = (self.checked_position, |key: &[u8]| filter.iter_selectors(key).next().is_some());
+        let (after, mut newer_reads) = (self.checked_position, NewerReads::default());
+        let is_watched =
+            |key: &[u8]| key.starts_with(NEWER_READ_PREFIX.as_bytes()) || filter.iter_selectors(key).next().is_some();
         let write_count =
             transaction.scan_headers(after, &self.checked_unpositioned, is_watched, |header, position| {
+                if newer_reads.add_declaration(header) {
+                    return;
+                }
                 let changes = if header.device == device { &mut device_changes } else { &mut changes };
                 let key = header.key.to_owned();
                 let header = WriteHeader { key: "", supersedes: header.supersedes.clone(), ..*header };
                 changes.push(Change { key, header, position, fork: None, author_store: None, omitted_operation: None });
             })?;
+        let get_seen_position = newer_reads.resolve_positions(transaction)?;
+        for change in changes.iter_mut().chain(&mut device_changes) {
+            change.header.read_position = get_seen_position(&change.header);
+        }
         let mut author_stores = BTreeMap::new();
         for mut change in device_changes {
             let version = change.header.version;

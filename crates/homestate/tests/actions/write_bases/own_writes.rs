@@ -1,6 +1,9 @@
 //! A single writer does not conflict with itself, and the cloud service supersedes only its own versions.
 
-use homestate_core::contract::Request;
+use homestate_core::{
+    contract::{Request, Timestamp},
+    restore,
+};
 
 use super::*;
 
@@ -132,27 +135,119 @@ fn put_on_a_leaf_supersedes_only_its_callers_success_write_that_the_cloud_has_ap
     }
 }
 
-/// Known issue, rank 2: A report's `writes` conflict with its action's `writes_on_success` of the same key.
-#[test]
-#[should_panic(expected = "the report's write is in conflict")]
-fn write_of_a_report_supersedes_the_success_write_of_its_action() {
-    let mut world = World::create();
-    world.submit_and_sync(LAPTOP, build_success_action("booked"));
-    let report = Report { writes: build_write_action("seat 12").writes, ..Outcome::Succeeded.into() };
-    world.get_store(LAPTOP).report_outcome("booked", report).unwrap();
-    assert_eq!(get_sorted_values(&mut world), ["seat 12"], "the report's write is in conflict");
+fn build_seat_report() -> Report {
+    Report { writes: build_write_action("seat 12").writes, ..Outcome::Succeeded.into() }
 }
 
-/// Known issue, rank 2: A caller writes a key ahead of the download of its action's write of that key. If the cloud gets that
-/// during a restore hold, both versions stay as a conflict.
 #[test]
-#[should_panic(expected = "the later write is in conflict")]
+fn write_of_a_report_supersedes_the_success_write_of_its_action() {
+    for (kind, executor) in [("gated", Executor::None), ("timer", Executor::None), ("gated", Executor::Cloud)] {
+        for has_concurrent_report in [false, true] {
+            let mut world = World::create();
+            world.get_store(LAPTOP).put(KEY, "planned").unwrap();
+            world.submit_and_sync(LAPTOP, Action { kind: kind.into(), executor, ..build_success_action("booked") });
+            if has_concurrent_report {
+                world.sync(PHONE);
+                world.get_store(PHONE).report_outcome("booked", Outcome::Succeeded.into()).unwrap();
+                world.sync(PHONE);
+            }
+            (0..2).for_each(|_| _ = world.get_store(LAPTOP).report_outcome("booked", build_seat_report()).unwrap());
+            assert!(!world.get_store(LAPTOP).get(KEY).unwrap().item.is_conflict());
+            assert_eq!(get_sorted_values(&mut world), ["seat 12"], "{kind}, {executor:?}, {has_concurrent_report}");
+            assert_eq!(world.log.list_items("\0success-writes/", None, 1).unwrap(), []);
+        }
+    }
+}
+
+#[test]
+fn write_of_a_report_keeps_the_success_write_of_another_callers_action() {
+    let build_editor = || Caller::with_name(b"editor", 16);
+    for (reporter, caller, expected) in [
+        (LAPTOP, build_planner(), &["seat 12"][..]),
+        (LAPTOP, Some(build_editor().with_overwrite().into()), &["seat 12"]),
+        (LAPTOP, Some(build_editor().into()), &["booked", "seat 12"]),
+        (PHONE, build_planner(), &["booked", "seat 12"]),
+    ] {
+        let mut world = World::create();
+        world.get_store(LAPTOP).submit_action_as(build_planner(), build_success_action("booked")).unwrap();
+        (0..2).for_each(|_| world.sync_all());
+        world.get_store(reporter).report_outcome_as(caller, "booked", build_seat_report()).unwrap();
+        assert_eq!(get_sorted_values(&mut world), expected);
+    }
+}
+
+#[test]
+fn write_of_a_report_of_the_service_supersedes_only_the_success_write_of_its_own_action() {
+    for (is_own, expected) in [(true, &["seat 12"][..]), (false, &["booked", "seat 12"])] {
+        let mut world = World::create();
+        match is_own {
+            true => drop(world.send_request(Request::SubmitAction(build_success_action("booked"))).unwrap()),
+            false => drop(world.submit_and_sync(LAPTOP, build_success_action("booked"))),
+        }
+        for _ in 0..2 {
+            let (request_id, report) = ("booked".into(), build_seat_report());
+            world.send_request(Request::Report { request_id, report, on_unread: Default::default() }).unwrap();
+        }
+        assert_eq!(get_sorted_values(&mut world), expected);
+    }
+}
+
+#[test]
 fn write_ahead_of_the_download_replaces_its_callers_action_write_during_a_restore_hold() {
+    // The restore keeps the commit, or the laptop returns its write, or only the phone knows of it.
+    for (is_lost, is_downloaded) in [(false, false), (true, true), (true, false)] {
+        for (write, expected) in [(Write::put(KEY, "booked"), &["booked"][..]), (Write::delete(KEY), &[])] {
+            let mut world = World::create();
+            world.sync_all();
+            let backup = world.log.clone();
+            commit_ahead_of_download(&mut world);
+            is_downloaded.then(|| world.sync(LAPTOP));
+            world.get_store(PHONE).save_write(write).unwrap();
+            world.restore_snapshot(if is_lost { backup } else { world.log.clone() });
+            (0..2).for_each(|_| world.sync(PHONE));
+            assert!(restore::get_awaited_devices(&mut world.log).unwrap().is_some());
+            world.change_leader();
+            assert_eq!(get_sorted_values(&mut world), expected, "{is_lost}, {is_downloaded}");
+            assert_eq!(world.log.list_items("\0deferred-overwrites/", None, 1).unwrap(), []);
+        }
+    }
+}
+
+#[test]
+fn write_ahead_of_the_download_keeps_its_callers_action_write_if_a_reported_policy_forbids_it() {
+    for write in [Write::put(KEY, "forbidden"), Write::delete(KEY)] {
+        let mut world = World::create();
+        world.sync_all();
+        commit_ahead_of_download(&mut world);
+        world.get_store(PHONE).save_write(write).unwrap();
+        let (backup, policy) = (world.log.clone(), r#"{"writers": {"timer/": {"members": ["nobody"]}}}"#);
+        world.send_request(Request::SetPolicy(serde_json::from_str(policy).unwrap())).unwrap();
+        world.sync(LAPTOP);
+        world.restore_snapshot(backup);
+        (0..2).for_each(|_| world.sync(PHONE));
+        assert!(get_sorted_values(&mut world).contains(&"booking".to_owned()));
+    }
+}
+
+#[test]
+fn repeated_request_does_not_overtake_the_earlier_actions_that_are_due() {
     let mut world = World::create();
-    world.sync_all();
-    commit_ahead_of_download(&mut world);
-    world.get_store(PHONE).put(KEY, "booked").unwrap();
-    world.restore_snapshot(world.log.clone());
-    (0..2).for_each(|_| world.sync(PHONE));
-    assert_eq!(get_sorted_values(&mut world), ["booked"], "the later write is in conflict");
+    let not_before = Some(Timestamp(world.now_ms + 1000));
+    let build_request = |value| Request::SubmitAction(Action { not_before, ..build_write_action(value) });
+    ["reserved", "booked"].into_iter().for_each(|value| _ = world.send_request(build_request(value)).unwrap());
+    // A round evaluates its requests ahead of the held actions.
+    world.advance_time(1000);
+    world.send_request(build_request("booked")).unwrap();
+    assert_eq!(get_sorted_values(&mut world), ["booked"]);
+}
+
+#[test]
+fn held_action_that_commits_after_its_callers_next_one_is_flagged_until_the_next_write() {
+    let mut world = World::create();
+    let message = Action { fresh_from: vec![get_device_id(PHONE)], ..build_write_action("sent") };
+    assert_held(&world.submit_and_sync(LAPTOP, message), Reason::FreshFrom);
+    assert_committed(&world.submit_and_sync(LAPTOP, build_write_action("waiting for the phone")));
+    assert_eq!(get_sorted_values(&mut world), ["sent", "waiting for the phone"]);
+    world.get_store(LAPTOP).put(KEY, "answered").unwrap();
+    assert_eq!(get_sorted_values(&mut world), ["answered"]);
 }

@@ -2,7 +2,7 @@
 
 use homestate::{LeafSubscription, PageRequest};
 use homestate_core::{
-    contract::ContestedCause,
+    contract::{self, ContestedCause},
     erasure,
     request::{Request, Response},
 };
@@ -35,8 +35,8 @@ fn read_of_a_newer_replica_contests_no_commit_that_it_has_seen() {
 }
 
 #[test]
-fn put_with_the_token_of_a_newer_replica_is_no_proven_contest_of_a_commit_that_both_have_seen() {
-    for (has_new_leader, expected) in [(false, None), (true, Some(ContestedCause::Unverifiable))] {
+fn put_with_the_token_of_a_newer_replica_contests_no_commit_that_both_have_seen() {
+    for has_new_leader in [false, true] {
         let mut world = World::create();
         commit_increment(&mut world, "first");
         world.sync(LAPTOP);
@@ -45,7 +45,59 @@ fn put_with_the_token_of_a_newer_replica_is_no_proven_contest_of_a_commit_that_b
         world.sync(PHONE);
         let write = Write::put(KEY, "token").with_replaces(world.get_store(PHONE).get(KEY).unwrap().token);
         world.get_store(LAPTOP).save_transaction(&[Write::put(KEY, "draft"), write]).unwrap();
-        assert_eq!(get_contested_causes(&mut world, ["first"]), [expected]);
+        assert_eq!(get_contested_causes(&mut world, ["first"]), [None]);
+    }
+}
+
+#[test]
+fn write_with_the_token_of_a_newer_replica_contests_only_the_commits_that_its_reader_had_not_seen() {
+    for (is_service, has_new_leader, has_seen_commit) in (0..8).map(|bits| (bits & 1 > 0, bits & 2 > 0, bits & 4 > 0)) {
+        for write in [Write::put(KEY, "second"), Write::delete(KEY)] {
+            let mut world = World::create();
+            world.put_from_cloud(KEY, "first");
+            world.sync_all();
+            has_new_leader.then(|| world.change_leader());
+            world.put_from_cloud("unrelated", "value");
+            world.sync(WATCH);
+            let reads = vec![world.get_store(PHONE).get(KEY).unwrap().token];
+            let action = Action { reads, ..Action::new("cook", "gated") };
+            match is_service {
+                true => drop(world.send_request(contract::Request::SubmitAction(action)).unwrap()),
+                false => assert_committed(&world.submit_and_sync(PHONE, action)),
+            }
+            has_seen_commit.then(|| world.sync(WATCH));
+            let write = write.with_replaces(world.get_store(WATCH).get(KEY).unwrap().token);
+            world.get_store(LAPTOP).save_transaction(&[Write::put("note", "text"), write]).unwrap();
+            let expected = (!has_seen_commit).then_some(ContestedCause::Write);
+            assert_eq!(get_contested_causes(&mut world, ["cook"]), [expected], "{is_service}, {has_new_leader}");
+        }
+    }
+}
+
+#[test]
+fn token_of_a_newer_replica_covers_neither_another_write_nor_a_commit_of_another_log() {
+    for is_restored in [false, true] {
+        let mut world = World::create();
+        world.put_from_cloud(KEY, "first");
+        world.sync_all();
+        let backup = world.log.clone();
+        let commit_action = |world: &mut World| {
+            let reads = vec![world.get_store(PHONE).list("timer/").unwrap().token];
+            assert_committed(&world.submit_and_sync(PHONE, Action { reads, ..Action::new("cook", "gated") }));
+        };
+        (!is_restored).then(|| commit_action(&mut world));
+        (0..200).for_each(|index| world.put_from_cloud(&format!("note/{index}"), "text"));
+        let token = ReadToken::for_item(&world.log.get_item(KEY).unwrap(), world.log.get_read_point().unwrap());
+        let mut writes = vec![Write::put(KEY, "second").with_replaces(token)];
+        if is_restored {
+            world.restore_snapshot(backup);
+            (0..2).for_each(|_| world.sync_all());
+            commit_action(&mut world);
+        } else {
+            writes.push(Write::put("timer/egg", "5 min"));
+        }
+        world.get_store(LAPTOP).save_transaction(&writes).unwrap();
+        assert_ne!(get_contested_causes(&mut world, ["cook"]), [None], "{is_restored}");
     }
 }
 

@@ -6,7 +6,6 @@ says "seen". The README's known issues have those with a test.
 | Rank | Area | Bug |
 |---|---|---|
 | 2 | Recovery | Actions, `status`, searches and change feeds fail while a store's repair waits |
-| 2 | Writes | On a read-only file system a command's read is not recorded, so a put after a remount can overwrite an unread version |
 | 2 | Recovery | Seen: seed 2700002453 with `--all-features --add-kinds leaves,erasure,archive-gap,restore-cycle,device-damage` fails with "no action has request_id". It is not traced, and may be a regression |
 | 2 | Recovery | A leaf's unsent puts in a scope that a restore has lost cannot be exported |
 | 2 | Actions | Seen: seeds 4137, 4225 and 4305 with `--all-features` refuse an action for a current read. They failed before the fixes of held actions too, and may have been fixed since |
@@ -14,7 +13,6 @@ says "seen". The README's known issues have those with a test.
 | 3 | Limits | The actor table only grows, outside the quota ([limit](../limits/actor-table.md)). Groups that arrive during a restore hold, and watches of unrelated large read sets, have no bound |
 | 3 | Limits | Seen: four kinds of request take 12 to 18 times the CPU time at [ten times the size](../request-scaling.md) |
 | 3 | Restore | Seen: `restore --stalled-shards` takes 176 s for 1,000 shards |
-| 3 | Writes | Seen in 2 of 24 runs: the service repeats a held action while the gate resumes its earlier ones, and their writes conflict. It may be a case of [reordered held actions](../limits/reordered-held-actions.md) |
 | 3 | Speed | Seen: the first wave of `storm-overload` has a reconnect p99 of 1.1 to 1.3 s, against 0.74 s in one run of 0.4.0. It is not traced |
 
 Most of the bugs that the journal had recorded for 0.4.0 from reading alone have been neither reproduced nor given a test.

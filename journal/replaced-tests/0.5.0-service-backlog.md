@@ -3,4 +3,4 @@
 `a_held_action_of_the_service_supersedes_a_commit_before_any_number_of_refusals` failed in 2 of 24 runs with a conflict of the first and the last action's writes.
 It polled by submitting the last action again. It now polls `action/status`, asserts the same, and passed 144 of 144 runs. No one else has checked the change.
 
-So a repeated submission presumably commits ahead of the held actions that the gate is still resuming. That false conflict is [an open bug](../open-bugs/without-tests.md).
+A repeated submission committed ahead of the held actions that the gate was still resuming. That false conflict is [fixed](../bugs/repeated-request-overtakes-held-actions.md).

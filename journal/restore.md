@@ -121,7 +121,7 @@ A reported policy or removal flags the writes of the hold that it forbids, and t
 beside them. A reported removal also reverts the outcome reports that its device made afterwards. A write or report that a
 store has downloaded from the lost log stays as that log accepted it, also after further restores. If a peer delivers such a
 write first, a later policy or removal flags it until that store has reported. If the lost log had relaxed a policy, its report
-during the hold removes the flags that only the replaced policy has caused, unless a repaired store has reported.
+removes the flags that only the replaced policy has caused, unless a damaged store's report may lack a marker.
 
 If the cloud service repeats a lost put with its `request_id` after an override, the put
 takes a new version, and one of the two is dropped when a store reports the first. An overwrite of the dropped version that

@@ -16,5 +16,4 @@ Three further tests keep the flag of an earlier write, of a removed device's wri
 
 **Cost.** Up to two more scans of the log for such a report, if rules have caused markers. A retirement resets the change feeds.
 
-**Limits.** A flag stays wherever it may be needed: after an override, after a repaired store's report, on a key with another forbidden write, and as a
-delete after a reported purge.
+**Limits.** [A later fix](flag-outlasts-late-relaxation.md) covers overrides and repaired stores, and lists what remains.

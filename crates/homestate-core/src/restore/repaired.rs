@@ -71,11 +71,6 @@ impl FormerKnowledge {
         Ok(last.and_then(|live| system::decode_value(&live.value?).ok()))
     }
 
-    /// Reports whether the log has a repair's reupload after `position`.
-    pub fn is_logged_after(view: &mut dyn ItemView, position: Position) -> Result<bool> {
-        Ok(view.get_item(FORMER_KNOWLEDGE_KEY)?.versions.iter().any(|live| live.position > Some(position)))
-    }
-
     /// Reports whether only the repair's download gave the store the position of `version`.
     pub fn is_downloaded_later(&self, version: Version) -> bool {
         self.sequences.get(&version.actor).is_some_and(|sequence| *sequence < version.sequence)

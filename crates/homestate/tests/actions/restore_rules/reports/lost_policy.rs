@@ -361,3 +361,52 @@ fn lost_relaxation_keeps_the_flag_of_a_removed_devices_write() {
         assert_eq!(list_values(&mut world, "rule/seat"), ["kim", "owner"], "{reporters:?}");
     }
 }
+
+/// The restore has lost [`OWNERS_ONLY`] and then `relaxed`. Only the laptop has the latter, and it has yet to report.
+fn flag_write_by_replaced_policy(relaxed: &str) -> ArchivedWorld {
+    let mut world = create_world(&["rule/seat", "rule/door"], "owner");
+    archive_photo(&mut world);
+    for (index, policy) in [(PHONE, OWNERS_ONLY), (LAPTOP, relaxed)] {
+        send_policy(&mut world, policy);
+        world.sync(index);
+    }
+    ["rule/seat", "rule/door"].into_iter().for_each(|key| _ = world.get_store(WATCH).put(key, "kim").unwrap());
+    world.restore();
+    world.authority.set_archive_progress(ArchiveProgress::Through(u64::MAX));
+    [WATCH, PHONE].into_iter().for_each(|index| world.sync(index));
+    assert!(world.log.get_item("rule/seat").unwrap().is_conflict());
+    world
+}
+
+const DOOR_ONLY: &str = r#"{"kinds": {"*": {}}, "writers": {"rule/door": {"roles": ["owner"]}}}"#;
+
+#[test]
+fn late_or_repaired_report_of_a_relaxation_removes_its_flags() {
+    for case in 0..8 {
+        let [is_overridden, is_repaired, is_compacted] = [1, 2, 4].map(|bit| case & bit != 0);
+        let mut world = flag_write_by_replaced_policy(DOOR_ONLY);
+        if is_overridden {
+            world.send_as_operator(OVERRIDE).unwrap();
+        }
+        if is_overridden && is_compacted {
+            world.log.compact().unwrap();
+        }
+        send_report(&mut world, LAPTOP, is_repaired);
+        assert_eq!(list_values(&mut world, "rule/seat"), ["kim"], "case {case}");
+        assert_eq!(list_values(&mut world, "rule/door"), ["kim", "owner"], "case {case}");
+    }
+}
+
+#[test]
+fn late_relaxation_keeps_the_marker_of_a_forbidden_write_that_compaction_has_removed() {
+    let mut world = flag_write_by_replaced_policy(DOOR_ONLY);
+    world.send_as_operator(OVERRIDE).unwrap();
+    let versions = world.log.get_item("rule/door").unwrap().versions;
+    let supersedes = versions.iter().filter(|live| live.device == get_device_id(WATCH)).map(|live| live.version);
+    let basis = CausalContext { supersedes: supersedes.collect(), read_position: world.get_head() };
+    let write = PreparedWrite { key: "rule/door".into(), value: Some("operator".into()), basis };
+    world.send_as_operator(Request::Write(vec![write])).unwrap();
+    world.log.compact().unwrap();
+    world.sync(LAPTOP);
+    assert_eq!(list_values(&mut world, "rule/door"), ["operator", "owner"]);
+}

@@ -10,6 +10,6 @@
 
 **Cost.** A device looks up one more local document for each submission. That was not timed.
 
-**Remains.** The leaf's unsent puts in the lost scope cannot be read or exported.
+**Siblings.** [The leaf's puts in the lost scope](lost-scope-hides-leaf-puts.md).
 
 **Test.** `request_id_stays_taken_after_a_restore_has_lost_its_scope`.

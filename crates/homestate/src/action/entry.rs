@@ -1,7 +1,7 @@
 //! The device's unfinished actions. Each is two local documents: its content, written once, and its progress.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, OnceLock, Weak},
 };
 
@@ -502,6 +502,12 @@ impl Progress {
 
 pub(crate) fn count_held_actions(transaction: &StoreTransaction<'_>) -> Result<u64> {
     transaction.count_documents(HELD_PREFIX)
+}
+
+/// Returns the request ids of the actions whose content the store has.
+pub(crate) fn list_stored_request_ids(transaction: &StoreTransaction<'_>) -> Result<BTreeSet<String>> {
+    let contents = transaction.list_documents::<Content>(CONTENT_PREFIX)?;
+    Ok(contents.into_iter().map(|(_, content)| content.submission.request_id).collect())
 }
 
 /// Makes each stored action that supersedes a key of `new_versions` supersede its value too. A repair calls it before the

@@ -96,7 +96,10 @@ pub fn finish_reload(
     discard_chunks(transaction)?;
     reveal_catch_up(transaction, end, live, false, former_scopes)?;
     match former_writes {
-        Some(writes) => writes.save_missing(transaction)?,
+        Some(writes) => {
+            writes.keep_lost_scopes(transaction, former_scopes)?;
+            writes.save_missing(transaction)?
+        }
         None if !transaction.contains_cursor(former_head)? => return Err(build_error("does not contain its cursor")),
         None => {}
     }

@@ -4,12 +4,17 @@
 //! still lacks. They keep their versions, so a full replica's late report of them is a duplicate. A retirement of nothing
 //! stands for each write of the same actor that the leaf has dropped.
 
-use std::{collections::BTreeSet, ops::ControlFlow};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::ControlFlow,
+};
 
 use homestate_core::{
     Position, Version,
     batch::{Operation, WriteHeader},
     contract::{self, ACTION_PREFIX, ActionId, ActionRecord},
+    erasure::DeletedScope,
+    item::{Item, LiveVersion},
     knowledge::VersionVector,
     log::LogSource,
     membership::{self, DeviceRecord},
@@ -17,6 +22,7 @@ use homestate_core::{
         CopyOriginals, LeafReportBuilder, LeafReportPart, ReportExtent, SkippedWrites, SupersededWrites,
         has_predecessors, is_reported_record,
     },
+    scope::{self, ScopeRecord},
     system,
     view::ItemView,
 };
@@ -25,10 +31,12 @@ use rustc_hash::FxHashSet;
 use super::LeafState;
 use crate::{
     Result, StoreTransaction,
+    action::entry::list_stored_request_ids,
     store::{
         Rewind,
         index::{self, KeyRange, RowFilter},
         integrity::staged_writes::{list_salvaged_superseded, visit_salvaged_writes},
+        kept_writes::{KeptWriter, PAGE_ITEM_COUNT},
         pending, records,
         replica::rewrite_index,
         rewind::save_rewind,
@@ -90,7 +98,7 @@ impl FormerWrite {
 /// Returns the report of a leaf, or nothing unless the cloud has lost its cursor.
 pub fn build_report(transaction: &mut StoreTransaction<'_>, max_batch_raw_bytes: usize) -> Result<Vec<LeafReportPart>> {
     let Some(state @ LeafState { fork: Some(fork), .. }) = LeafState::load(transaction)? else { return Ok(Vec::new()) };
-    let FormerWrites { received_writes, mut writes, positioned, seen, live_versions, .. } =
+    let FormerWrites { received_writes, mut writes, positioned, seen, mut live_versions, hidden_versions, .. } =
         FormerWrites::read(transaction, &state, fork)?;
     let superseded = if transaction.state.is_repairing {
         // The repair may have downloaded a part of the lost log.
@@ -98,6 +106,8 @@ pub fn build_report(transaction: &mut StoreTransaction<'_>, max_batch_raw_bytes:
         writes.sort_by_key(|write| write.header.version);
         list_salvaged_superseded(transaction, fork, &state.active)?
     } else {
+        // The authority may forbid a pending write, and then keeps what that supersedes.
+        live_versions.extend(hidden_versions);
         // A write is live if its copy or its original is.
         let originals = CopyOriginals::load(transaction)?;
         let aliases = originals.iter_pairs().map(<[Version; 2]>::from);
@@ -119,12 +129,14 @@ pub struct FormerWrites {
     received_writes: Vec<FormerWrite>,
     /// The leaf's own live writes after the fork, and then all that were pending.
     writes: Vec<FormerWrite>,
-    /// The leaf's decided actions whose records followed the fork.
+    /// The leaf's actions whose records followed the fork, except the held ones that it sends again.
     decisions: Vec<(ActionId, ActionRecord)>,
     positioned: VersionVector,
     /// Also has the pending writes.
     seen: VersionVector,
     live_versions: FxHashSet<Version>,
+    /// The writes that only pending ones supersede.
+    hidden_versions: Vec<Version>,
     state: LeafState,
 }
 
@@ -154,6 +166,7 @@ impl FormerWrites {
                 Ok(())
             })?;
         }
+        let logged_count = writes.len();
         pending::scan_writes(
             transaction.connection,
             &transaction.state.unpositioned,
@@ -163,24 +176,43 @@ impl FormerWrites {
                 Ok(ControlFlow::Continue(()))
             },
         )?;
-        let mut decisions = Vec::new();
+        let (mut decisions, stored_ids) = (Vec::new(), list_stored_request_ids(transaction)?);
         for id in action_ids {
-            let record = contract::get_record(transaction, &id)?.filter(|record| !record.is_held());
+            let record = contract::get_record_or_hold(transaction, &id)?;
+            let record = record.filter(|record| !record.is_held() || !stored_ids.contains(&id.request_id));
             decisions.extend(record.map(|record| (id, record)));
         }
-        let mut live_versions = FxHashSet::default();
+        let (head, mut live_versions) = (transaction.state.head.position, FxHashSet::default());
+        let mut logged_versions = Vec::new();
         index::scan_rows(transaction.connection, &KeyRange::for_all_keys(), RowFilter::All, |_, row, _| {
-            live_versions.extend(row.iter_visible(transaction.state.head.position).map(|entry| entry.version));
+            live_versions.extend(row.iter_visible(head).map(|entry| entry.version));
+            let logged =
+                row.entries.iter().filter(|entry| entry.get_position().is_some_and(|position| position <= head));
+            logged_versions.extend(logged.map(|entry| entry.version));
             ControlFlow::Continue(())
         })?;
+        let pending_versions = writes[logged_count..].iter().map(|write| write.header.version);
+        let hidden_versions = logged_versions.iter().copied().chain(pending_versions);
+        let hidden_versions = hidden_versions.filter(|version| !live_versions.contains(version)).collect();
         let mut list_versions = |after| -> Result<VersionVector> {
             let entries = transaction.get_actor_changes(after)?.into_iter();
             Ok(entries.map(|entry| Version { actor: entry.actor, sequence: entry.sequence }).collect())
         };
-        let (rewind, positioned) = (Rewind { fork, versions: list_versions(fork)? }, list_versions(0)?);
+        let (rewind, mut positioned) = (Rewind { fork, versions: list_versions(fork)? }, list_versions(0)?);
+        positioned.extend(logged_versions);
         let mut seen = positioned.clone();
         seen.extend(transaction.state.unpositioned.iter());
-        Ok(Self { rewind, received_writes, writes, decisions, positioned, seen, live_versions, state: state.clone() })
+        Ok(Self {
+            rewind,
+            received_writes,
+            writes,
+            decisions,
+            positioned,
+            seen,
+            live_versions,
+            hidden_versions,
+            state: state.clone(),
+        })
     }
 
     /// Removes the pending writes and the actor table, which belong to the log that the cloud lost after `fork`.
@@ -194,6 +226,39 @@ impl FormerWrites {
         // The actor's next sequence may follow one that the cloud lacks.
         transaction.last_local_version = None;
         Ok(former)
+    }
+
+    /// Keeps the leaf's own values of each of `former_scopes` that the new log lacks, because no read reaches those.
+    pub(super) fn keep_lost_scopes(
+        &self,
+        transaction: &mut StoreTransaction<'_>,
+        former_scopes: &[ScopeRecord],
+    ) -> Result<()> {
+        let device = transaction.store.get_principal().device;
+        for record in former_scopes {
+            if scope::get_scope(transaction, record.id)?.is_some()
+                || DeletedScope::load(transaction, record.id)?.is_some()
+            {
+                continue;
+            }
+            let Some(mut writer) = KeptWriter::open(transaction, record)? else { continue };
+            let (prefix, mut items) = (record.id.build_prefix(), BTreeMap::<&str, Vec<LiveVersion>>::new());
+            for FormerWrite { key, header, value } in &self.writes {
+                let WriteHeader { version, read_position, timestamp_ms, .. } = *header;
+                if key.starts_with(&prefix)
+                    && (header.device, header.operation) == (device, Operation::Put)
+                    && self.live_versions.contains(&version)
+                {
+                    let value = Some(value.clone().into());
+                    let live = LiveVersion { version, device, value, position: None, read_position, timestamp_ms };
+                    items.entry(key).or_default().push(live);
+                }
+            }
+            let items = Vec::from_iter(items.into_iter().map(|(key, versions)| Item::new(key, versions)));
+            items.chunks(PAGE_ITEM_COUNT).try_for_each(|page| writer.write_page(transaction, page.to_vec()))?;
+            writer.write_summary(transaction)?;
+        }
+        Ok(())
     }
 
     /// Makes those pending that the new log lacks.
@@ -213,7 +278,11 @@ impl FormerWrites {
         save_missing_writes(transaction, std::mem::take(&mut self.writes), self.rewind.fork)?;
         // The new log may have a commit without its outcome or its refunds.
         for (id, former) in self.decisions {
-            let current = contract::get_record(transaction, &id)?;
+            let current = contract::get_record_or_hold(transaction, &id)?;
+            if former.is_held() && current.is_some() {
+                continue;
+            }
+            let current = current.filter(|current| !current.is_held());
             let merged = current.iter().fold(former, |former, current| current.clone().merge(former));
             if current.as_ref() != Some(&merged) {
                 system::write_value(transaction, &id.build_key(ACTION_PREFIX), &merged)?;

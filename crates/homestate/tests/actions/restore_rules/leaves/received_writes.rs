@@ -359,3 +359,74 @@ fn leaf_returns_its_delete_whose_tombstone_was_purged() {
     run_sessions(&mut world, &[LAPTOP, PHONE, WATCH, LAPTOP, PHONE]);
     assert_everywhere(&world, "rule/seat", &[]);
 }
+
+#[test]
+fn leaf_returns_the_name_of_its_lost_enrollment() {
+    let mut world = create_unheld_world();
+    let backup = world.log.clone();
+    assert_eq!(world.enroll_store(Some(LeafSubscription::for_prefixes(["rule/"]))), FOURTH);
+    world.sync(FOURTH);
+    let record = membership::get_device(&mut world.log, get_device_id(FOURTH)).unwrap().unwrap();
+    restore_backup(&mut world, backup);
+    run_sessions(&mut world, &[LAPTOP, PHONE, WATCH, FOURTH, FOURTH]);
+    assert_eq!(membership::get_device(&mut world.log, get_device_id(FOURTH)).unwrap(), Some(record));
+}
+
+#[test]
+fn leaf_keeps_its_values_of_a_scope_that_a_restore_has_lost() {
+    for members in [&[][..], &["kim".to_owned()]] {
+        let mut world = create_unheld_world();
+        let backup = world.log.clone();
+        // A change of the subscribed scope's id ends a session.
+        let sync_leaf = |world: &mut ArchivedWorld| (0..3).for_each(|_| _ = try_sync(world, WATCH));
+        world.authority.set_key_seed([7; 32]);
+        let record = core::scope::ScopeRecord::new(2, "gifts", members).unwrap();
+        world.send_as_operator(Request::Scope(core::scope::Request::Create(record))).unwrap();
+        sync_leaf(&mut world);
+        world.get_store(WATCH).subscribe_scope("gifts").unwrap();
+        sync_leaf(&mut world);
+        let put_gift =
+            |world: &World, key, value| world.get_store(WATCH).open_scope(Some("gifts")).unwrap().put(key, value);
+        put_gift(&world, "sent", "scarf").unwrap();
+        sync_leaf(&mut world);
+        ["draft", "book"].into_iter().for_each(|value| _ = put_gift(&world, "unsent", value).unwrap());
+        restore_backup(&mut world, backup);
+        run_sessions(&mut world, &[LAPTOP, PHONE]);
+        sync_leaf(&mut world);
+        assert_eq!(world.get_store(WATCH).list_scopes().unwrap(), []);
+        let mut lines = Vec::new();
+        world.get_store(WATCH).export_scope(Some("gifts"), &mut lines, |_| {}).unwrap();
+        let lines = serde_json::Deserializer::from_slice(&lines).into_iter::<serde_json::Value>().map(Result::unwrap);
+        let pairs = BTreeSet::from_iter(lines.map(|line| format!("{}={}", line["key"], line["value"])));
+        assert_eq!(Vec::from_iter(pairs), [r#""sent"="scarf""#, r#""unsent"="book""#]);
+    }
+}
+
+/// The store's restore has removed the action's entry, so the leaf knows the action only from the lost log.
+#[test]
+fn leaf_returns_a_held_action_that_it_cannot_send_again() {
+    for (is_overridden, is_abandoned) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut world = create_unheld_world();
+        let (backup, store_backup) = (world.log.clone(), world.take_backup(WATCH));
+        let action = Action { fresh_from: vec![get_device_id(PHONE)], ..Action::new("trip", "book") };
+        assert_held(&world.submit_and_sync(WATCH, action.clone()), Reason::FreshFrom);
+        world.reopen_device(WATCH, Some(&store_backup));
+        world.sync(WATCH);
+        assert_held(&world.get_status(WATCH, "trip"), Reason::FreshFrom);
+        restore_backup(&mut world, backup);
+        if is_overridden {
+            world.send_as_operator(OVERRIDE).unwrap();
+        }
+        run_sessions(&mut world, &[LAPTOP, PHONE, WATCH, WATCH]);
+        assert_eq!(world.get_status(WATCH, "trip").state, homestate::action::ActionState::Held);
+        if is_abandoned {
+            world.advance_time(8 * 86_400_000);
+            world.sync(WATCH);
+            assert_refused(&world.get_status(WATCH, "trip"), Reason::Expired);
+            continue;
+        }
+        world.submit_and_sync(WATCH, action);
+        run_sessions(&mut world, &[PHONE, WATCH]);
+        assert_committed(&world.get_status(WATCH, "trip"));
+    }
+}

@@ -38,6 +38,11 @@ impl Clock {
         self.0[dot.chain] = self.0[dot.chain].max(dot.index);
     }
 
+    /// Removes `dot` and its successors in its chain.
+    pub fn remove(&mut self, dot: Dot) {
+        self.0.get_mut(dot.chain).into_iter().for_each(|length| *length = (dot.index - 1).min(*length));
+    }
+
     /// Keeps only the transactions that `other` contains too.
     pub fn intersect(&mut self, other: &Self) {
         self.0.iter_mut().enumerate().for_each(|(chain, length)| *length = other.get(chain).min(*length));

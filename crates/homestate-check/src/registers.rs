@@ -234,6 +234,18 @@ impl<'a> Registers<'a> {
             let has_lost_version = dots.any(|dot| certain.contains(dot) && !past.contains(dot));
             if has_lost_version { certain = Clock::default() } else { certain.intersect(past) }
         }
+        // The read has not superseded a write that its replica was allowed to lack.
+        let (reader, read_ns) =
+            (Author::Replica(self.household.reads[read].replica), self.household.reads[read].end_ns);
+        for run in &self.runs[key] {
+            let unseen =
+                run.list_latest(&certain).take_while(|other| item.is_none_or(|item| !item.writes.contains(other)));
+            if let Some(absent) =
+                unseen.filter(|&other| self.household.losses.may_be_absent(other, reader, read_ns)).last()
+            {
+                certain.remove(self.get_dot(absent));
+            }
+        }
         Superseded { certain, possible }
     }
 

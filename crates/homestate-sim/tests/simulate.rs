@@ -228,6 +228,19 @@ fn gaps_that_lose_an_enrollment_or_a_sent_webhook_pass() {
 }
 
 #[test]
+fn seeds_with_a_gap_and_an_override_pass() {
+    use Kind::*;
+    let kinds = [RestoreCycle, ArchiveGap, Service, Leaves, DeviceRestore, CombinedLoss, Override];
+    let kinds = Some([&kinds[..], &[Removal, Enrollment, OldCluster]].concat());
+    let listed = Options { kinds, ..Options::default() };
+    let add_kinds = vec![Leaves, Erasure, ArchiveGap, RestoreCycle, DeviceDamage];
+    let drawn = Options { all_features: true, add_kinds, ..Options::default() };
+    for (seeds, options) in [(&[4600000374, 4600000377][..], listed), (&[2700002168, 2700002453], drawn)] {
+        seeds.iter().for_each(|&seed| assert_eq!(run_seeds(seed, 1, 1, &options).failures, [].into()));
+    }
+}
+
+#[test]
 fn gap_without_a_waiver_gives_the_writes_of_a_commit_new_versions() {
     let options =
         Options { kinds: Some(vec![Kind::RestoreCycle, Kind::ArchiveGap, Kind::Service]), ..Options::default() };

@@ -340,3 +340,26 @@ fn partial_report_excuses_a_stale_read_of_others_writes_and_not_of_the_leafs_own
     assert_eq!(run(PHONE), []);
     assert_eq!(run(WATCH), [P3]);
 }
+
+#[test]
+fn write_conflicts_with_an_awaited_write_only_if_its_read_lacked_that() {
+    let run = |has_reported: bool| {
+        let mut scenario = Scenario::new();
+        let (backup_ns, awaited) = (scenario.advance_time(), scenario.put(LAPTOP, "a", None));
+        scenario.record(Operation::Progress { replica: Replica::Device(LAPTOP), versions: vec![awaited.version] });
+        let dependent = scenario.put(LAPTOP, "b", None);
+        let restore_ns = scenario.restore_cloud(backup_ns);
+        scenario.record(Operation::WriteAwaited { key: "a".into(), value: awaited.value, version: awaited.version });
+        scenario.record_since(restore_ns, Operation::ReportWaived { device: LAPTOP });
+        scenario.get(PHONE, "b", &[&dependent]);
+        if has_reported {
+            scenario.sync(&[LAPTOP, PHONE]);
+        }
+        let read = scenario.get(PHONE, "a", &[&awaited][..usize::from(has_reported)]);
+        let later = scenario.put(PHONE, "a", Some(read));
+        scenario.sync(&[LAPTOP, PHONE]);
+        scenario.get(PHONE, "a", &[&awaited, &later]);
+        scenario.check()
+    };
+    assert_eq!([run(false), run(true)], [vec![], vec![P2]]);
+}

@@ -184,6 +184,10 @@ impl Household {
             self.holds.has_unchecked_effects = false;
             self.check_pending_effects(cloud)?;
         }
+        // A hold begins again when a report reveals a device whose enrollment a gap has lost.
+        if self.holds.start_ns.is_none() && self.history.has_archive_gap && self.is_held(cloud)? {
+            self.holds.start_ns = self.holds.restore_times_ns.values().next_back().copied();
+        }
         if self.holds.start_ns.is_none() {
             return Ok(());
         }

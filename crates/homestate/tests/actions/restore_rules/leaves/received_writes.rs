@@ -395,7 +395,7 @@ fn leaf_keeps_its_values_of_a_scope_that_a_restore_has_lost() {
         sync_leaf(&mut world);
         assert_eq!(world.get_store(WATCH).list_scopes().unwrap(), []);
         let mut lines = Vec::new();
-        world.get_store(WATCH).export_scope(Some("gifts"), &mut lines, |_| {}).unwrap();
+        world.get_store(WATCH).export_scope(Some("gifts"), &mut lines, |_| Ok(())).unwrap();
         let lines = serde_json::Deserializer::from_slice(&lines).into_iter::<serde_json::Value>().map(Result::unwrap);
         let pairs = BTreeSet::from_iter(lines.map(|line| format!("{}={}", line["key"], line["value"])));
         assert_eq!(Vec::from_iter(pairs), [r#""sent"="scarf""#, r#""unsent"="book""#]);

@@ -308,7 +308,8 @@ impl Evaluator<'_> {
         match request {
             Request::Erase { id, prefix } | Request::EraseDelegated { id, prefix, .. } => {
                 let name = format!("{id:016x}");
-                if !overlay.get_item(&build_completion_key(&format!("{RECORD_PREFIX}{name}")))?.is_absent() {
+                // After a restore a report may have returned the record. Its merge has removed what the erasure had.
+                if !overlay.get_versions(&format!("{RECORD_PREFIX}{name}"))?.is_absent() {
                     return Ok(Response::Erased);
                 }
                 contract::check_erasure_permission(overlay, principal, delegation.as_ref(), &prefix)?;

@@ -130,6 +130,37 @@ fn restore_without_erasure(world: &mut ArchivedWorld, backup: MemoryLog, after_e
 }
 
 #[test]
+fn request_that_is_repeated_after_a_report_of_its_erasure_removes_no_later_put() {
+    for is_damaged in [false, true] {
+        let mut world = ArchivedWorld::create();
+        world.authority.set_archive_progress(ArchiveProgress::Through(u64::MAX));
+        put_and_sync(&mut world, LAPTOP, "health/erased");
+        let (backup, request) = (world.log.clone(), erasure::Request::Erase { id: 1, prefix: "health/".into() });
+        let put_later = |world: &mut World| {
+            world.get_store(PHONE).put("health/later", build_value("health/later")).unwrap();
+            world.sync(PHONE);
+        };
+        if is_damaged {
+            restore_without_erasure(&mut world, backup, put_later);
+        } else {
+            run_erasure(&mut world, request.clone());
+            world.sync(PHONE);
+            put_later(&mut world);
+            world.restore_snapshot(backup);
+            world.authority.set_archive_progress(ArchiveProgress::Through(u64::MAX));
+            (0..2).for_each(|_| world.sync_all());
+        }
+        if is_damaged {
+            // The hold continues after a report with a loss.
+            world.send_as_operator(OVERRIDE).unwrap();
+        }
+        assert_eq!(list_keys(&mut world.log), ["health/later"], "before the repetition, is_damaged {is_damaged}");
+        run_erasure(&mut world, request);
+        assert_eq!(list_keys(&mut world.log), ["health/later"], "is_damaged {is_damaged}");
+    }
+}
+
+#[test]
 fn erased_value_does_not_return_after_hundreds_of_later_actors() {
     let mut world = ArchivedWorld::create();
     world.authority.set_archive_progress(ArchiveProgress::Through(u64::MAX));

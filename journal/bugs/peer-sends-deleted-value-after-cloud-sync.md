@@ -8,7 +8,7 @@
 
 **Fix.** It is also new while the peer's log lacks that. The refusal now names the one remedy, a sync of the peer with the cloud.
 
-**Siblings.** Open: a peer that learns of the enrollment from a third device, and still has not reached the cloud, sends the value.
+**Siblings.** [A peer that learns of the enrollment from a third device](peer-with-enrollment-sends-deleted-value.md).
 
 Also open: a device that has synchronized before the cloud gets the put later receives it with the log, as every enrolled device does.
 

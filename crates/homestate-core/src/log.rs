@@ -116,6 +116,12 @@ pub trait LogSource: ItemView {
         Ok(Withholding::default())
     }
 
+    /// Fails with [`Withholding::build_refusal`] if the writes without a position would give a receiver that has the writes
+    /// `held` a value that was deleted before its `enrollment`. That is `None` if this log lacks it.
+    fn check_deleted_values(&mut self, _held: &VersionVector, _enrollment: Option<Enrollment>) -> Result<()> {
+        Ok(())
+    }
+
     /// Returns those of the writes `required`, and of their dependencies, that have no position and are not in `held`.
     /// They form one transaction, in which a superseded put is an [`crate::batch::Operation::Retire`]. Adds the dependencies
     /// to `required`.
@@ -140,6 +146,13 @@ pub enum RequiredBatch {
     Whole(Option<Batch>),
     /// The writes exceed `max_raw_bytes`.
     Oversized,
+}
+
+/// Where the log has a device's record, and when the cloud enrolled that device.
+#[derive(Clone, Copy, Debug)]
+pub struct Enrollment {
+    pub position: Position,
+    pub time_ms: i64,
 }
 
 /// The positions that a catch-up omits, and the writes without a position that must therefore end it.

@@ -73,7 +73,7 @@ pub enum Response {
 
 /// Returns the item that holds the record of `device`. It omits a placeholder that is no removal, whose position and
 /// version say nothing about a reported one.
-pub fn get_device_item(view: &mut dyn ItemView, device: DeviceId) -> Result<Item> {
+pub fn get_device_item(view: &mut (impl ItemView + ?Sized), device: DeviceId) -> Result<Item> {
     let mut item = view.get_item(&build_device_key(device))?;
     let is_omitted = |record: DeviceRecord| record.is_placeholder() && !record.is_removed();
     item.versions

@@ -34,7 +34,7 @@ use super::{
     required_parts::{delete_required_parts, read_part_writes, store_required_part},
     rewind::{list_reupload_actors, unposition_writes},
     withholding::{
-        ElidedPuts, add_catch_up_writes, add_relayed_required_writes, extend_required_closure,
+        ElidedPuts, add_catch_up_writes, add_relayed_required_writes, check_deleted_values, extend_required_closure,
         read_log_required_writes, read_pending_required_writes, read_required_batch, read_required_writes,
         select_withheld, update_required_writes,
     },
@@ -100,6 +100,14 @@ impl LogSource for StoreTransaction<'_> {
 
     fn plan_withholding(&mut self, held: &VersionVector) -> core::Result<Withholding> {
         Ok(select_withheld(self, held)?)
+    }
+
+    fn check_deleted_values(
+        &mut self,
+        held: &VersionVector,
+        enrollment: Option<core::log::Enrollment>,
+    ) -> core::Result<()> {
+        Ok(check_deleted_values(self, held, enrollment)?)
     }
 
     fn read_required(

@@ -20,7 +20,7 @@ use homestate_core::{
     delegation::{Delegation, DelegationScope},
     knowledge::VersionVector,
     limits::{MAX_TRANSACTION_BYTES, WRITE_OVERHEAD_BYTES},
-    log::{Replica, RequiredBatch, Withholding},
+    log::{Enrollment, Replica, RequiredBatch, Withholding},
     system::is_system_key,
     view::ItemView,
 };
@@ -72,6 +72,8 @@ struct PendingPrefix {
     scope: DelegationScope,
     /// Each withheld write, pending or not, with the number of writes through the one that supersedes it.
     withheld: FxHashMap<Version, usize>,
+    /// The writes that have replaced a put which cannot be withheld, and their successors.
+    successors: FxHashSet<Version>,
 }
 
 impl PendingPrefix {
@@ -90,9 +92,22 @@ impl PendingPrefix {
                 self.withheld.entry(*version).or_insert(self.write_count);
             }
         }
+        if header.supersedes.iter().any(|version| self.puts.contains_key(version) || self.successors.contains(version))
+        {
+            self.successors.insert(header.version);
+        }
         if header.operation == Operation::Put {
             self.puts.insert(header.version, (header.device, delegation, value_bytes));
         }
+    }
+
+    /// Reports whether the pushed write `header` has deleted a value that cannot be withheld.
+    fn has_deleted_value(&self, header: &WriteHeader<'_>) -> bool {
+        header.operation == Operation::Delete && self.successors.contains(&header.version)
+    }
+
+    fn is_full(&self) -> bool {
+        self.write_count * WRITE_OVERHEAD_BYTES > MAX_TRANSACTION_BYTES
     }
 }
 
@@ -227,21 +242,39 @@ fn scan_pending(
     pending::scan_writes(transaction.connection, &transaction.state.unpositioned, &VersionVector::default(), visit)
 }
 
+/// Fails if a receiver that needs no catch-up and has the writes `held` would get a value that was deleted before its
+/// `enrollment`. That is `None` if this log lacks it.
+pub(super) fn check_deleted_values(
+    transaction: &mut StoreTransaction<'_>,
+    held: &VersionVector,
+    enrollment: Option<Enrollment>,
+) -> Result<()> {
+    transaction.end_local_transaction()?;
+    let (mut prefix, mut has_deleted_value, mut has_shared_write) = (PendingPrefix::default(), false, false);
+    // Either test alone would refuse too much: a device's log may be old, and its clock may be slow.
+    let precedes_enrollment = |header: &WriteHeader<'_>| {
+        enrollment.is_none_or(|later| header.read_position < later.position && header.timestamp_ms <= later.time_ms)
+    };
+    scan_pending(transaction, |header, value| {
+        prefix.push_write(&header, value.len());
+        has_deleted_value |= prefix.has_deleted_value(&header) && precedes_enrollment(&header);
+        has_shared_write = held.contains(header.version);
+        Ok(if has_shared_write || prefix.is_full() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+    })?;
+    if has_deleted_value && !has_shared_write { Err(Withholding::build_refusal().into()) } else { Ok(()) }
+}
+
 /// Selects the shortest prefix of the pending writes that withholds all that one transaction can.
 pub(super) fn select_withheld(transaction: &mut StoreTransaction<'_>, held: &VersionVector) -> Result<Withholding> {
     transaction.end_local_transaction()?;
     transaction.flush_index()?;
     let (mut prefix, mut withholding) = (PendingPrefix::default(), Withholding::default());
     let (mut later_versions, mut selected_count, mut has_new_withheld) = (VersionVector::default(), 0, false);
-    // The writes that have replaced a put which cannot be withheld, and their successors.
-    let (mut successors, mut has_deleted_value, mut has_shared_write) = (FxHashSet::default(), false, false);
+    let (mut has_deleted_value, mut has_shared_write) = (false, false);
     scan_pending(transaction, |header, value| {
         let withheld_count = prefix.withheld.len();
         prefix.push_write(&header, value.len());
-        if header.supersedes.iter().any(|version| prefix.puts.contains_key(version) || successors.contains(version)) {
-            successors.insert(header.version);
-            has_deleted_value |= header.operation == Operation::Delete;
-        }
+        has_deleted_value |= prefix.has_deleted_value(&header);
         has_shared_write |= held.contains(header.version);
         later_versions.insert(header.version);
         has_new_withheld |= prefix.withheld.len() > withheld_count && !held.contains(header.version);
@@ -249,8 +282,7 @@ pub(super) fn select_withheld(transaction: &mut StoreTransaction<'_>, held: &Ver
             withholding.required_writes.extend(std::mem::take(&mut later_versions).iter());
             (selected_count, has_new_withheld) = (prefix.write_count, false);
         }
-        let is_full = prefix.write_count * WRITE_OVERHEAD_BYTES > MAX_TRANSACTION_BYTES;
-        Ok(if is_full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+        Ok(if prefix.is_full() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
     })?;
     // A receiver that has one of the pending writes has synchronized with a peer before, and so is not new.
     if has_deleted_value && !has_shared_write {

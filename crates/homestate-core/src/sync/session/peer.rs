@@ -6,8 +6,8 @@ use super::{Output, PEER_BACKLOG_CONFIRMATION, channel::Channel, leaf_link::Leaf
 use crate::{
     Cursor, DeviceId, Error, Position, Result,
     knowledge::VersionVector,
-    log::Replica,
-    membership::{get_device, list_devices, precedes_enrollment},
+    log::{Enrollment, Replica},
+    membership::{get_device, get_device_item, list_devices, precedes_enrollment},
     sync::{
         LogSender, get_seen,
         log_receiver::build_divergence_error,
@@ -233,13 +233,16 @@ impl PeerSession {
             return Ok(());
         }
         let is_new = precedes_enrollment(replica, self.device, cursor.position)?;
-        // A device that has enrolled after this log is new too, although it has its own log from the cloud.
-        if !is_new
-            && cursor.position > head
-            && get_device(replica, self.device)?.is_none()
-            && !list_devices(replica)?.is_empty()
-        {
-            replica.plan_withholding(&hello.knowledge.unpositioned)?;
+        // A device that has its own log from the cloud is still new to the deletes that precede its enrollment.
+        if !is_new && cursor.position > 0 {
+            let positions =
+                get_device_item(replica, self.device)?.versions.into_iter().filter_map(|live| live.position);
+            let enrollment = positions.min().zip(get_device(replica, self.device)?);
+            let enrollment =
+                enrollment.map(|(position, record)| Enrollment { position, time_ms: record.enrolled_at_ms });
+            if enrollment.is_some() || (cursor.position > head && !list_devices(replica)?.is_empty()) {
+                replica.check_deleted_values(&hello.knowledge.unpositioned, enrollment)?;
+            }
         }
         let log_sender = self.log_sender.insert(LogSender::new(replica, hello, is_new)?);
         log_sender.max_batch_raw_bytes = channel.config.max_batch_raw_bytes;

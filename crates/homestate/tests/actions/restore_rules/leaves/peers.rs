@@ -153,10 +153,7 @@ fn a_new_device_with_the_clouds_log_still_gets_no_deleted_value() {
     }
 }
 
-/// Known issue, rank 2: A peer that has learned of a new device's enrollment from a third device sends it an unsent value that
-/// was deleted before that enrollment.
 #[test]
-#[should_panic(expected = "the guest has the deleted value")]
 fn a_new_device_gets_no_deleted_value_from_a_peer_that_knows_its_enrollment() {
     let mut world = create_world();
     let third = world.enroll_store(None);
@@ -170,6 +167,50 @@ fn a_new_device_gets_no_deleted_value_from_a_peer_that_knows_its_enrollment() {
     world.sync_peers(third, PHONE);
     let result = run_peer_session(&world, guest, PHONE);
     assert_eq!(count_pending_writes(&world, guest), 0, "the guest has the deleted value: {result:?}");
+    assert!(matches!(&result, PeerResult::Failed(cause) if cause.contains("a deleted value")), "{result:?}");
+    world.sync(PHONE);
+    assert_eq!(run_peer_session(&world, guest, PHONE), PeerResult::Synchronized);
+}
+
+#[test]
+fn a_delete_that_follows_an_enrollment_refuses_no_peer_although_its_log_or_its_clock_is_behind() {
+    for is_log_behind in [false, true] {
+        let mut world = create_world();
+        let third = world.enroll_store(None);
+        world.sync_all();
+        put(&world, LAPTOP, "door-code", "1234");
+        let guest = world.enroll_store(None);
+        [guest, third].into_iter().for_each(|index| world.sync(index));
+        if is_log_behind {
+            world.devices[PHONE].clock.0.lock().0 = world.now_ms + 1
+        } else {
+            world.sync(PHONE)
+        }
+        world.sync_peers(LAPTOP, PHONE);
+        world.get_store(PHONE).get("door-code").unwrap();
+        world.get_store(PHONE).delete("door-code").unwrap();
+        world.sync_peers(third, PHONE);
+        assert_eq!(run_peer_session(&world, guest, PHONE), PeerResult::Synchronized, "{is_log_behind}");
+    }
+}
+
+/// Known issue, rank 2: A peer sends a new device a deleted value if over 8 MiB of unsent writes precede its delete.
+#[test]
+#[should_panic(expected = "the guest has the deleted value")]
+fn known_issue_new_device_gets_a_value_whose_delete_follows_more_than_one_transaction_can_hold() {
+    let mut world = create_world();
+    let mut value = vec![0; 3000];
+    rand::Rng::fill(&mut <rand::rngs::StdRng as rand::SeedableRng>::seed_from_u64(1), &mut value[..]);
+    world.get_store(PHONE).put("door-code", value.clone()).unwrap();
+    world.sync(PHONE);
+    (0..10).for_each(|index| _ = world.get_store(PHONE).put(&format!("photo/{index}"), vec![1; 1 << 20]).unwrap());
+    world.get_store(PHONE).delete("door-code").unwrap();
+    let guest = world.enroll_store(None);
+    run_peer_session(&world, guest, PHONE);
+    let (parts, mut has_value) = ([&value[100..132], &value[2000..2032]], false);
+    let search = |bytes: &mut Vec<u8>| has_value = bytes.windows(32).any(|window| parts.contains(&window));
+    world.get_store(guest).salvage_to_memory(&Default::default(), search).unwrap();
+    assert!(!has_value, "the guest has the deleted value");
 }
 
 #[test]

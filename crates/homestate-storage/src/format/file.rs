@@ -90,6 +90,11 @@ impl FileWriter {
         Ok(writer)
     }
 
+    /// Lets the file exceed half of the free space, up to seven eighths, if it frees at least its own length in `freed_bytes`.
+    pub fn extend_limit(&mut self, freed_bytes: u64) {
+        self.max_length = freed_bytes.clamp(self.max_length, self.max_length / 4 * 7 + self.max_length % 4);
+    }
+
     pub fn get_extent(&self) -> FileExtent {
         self.extent
     }

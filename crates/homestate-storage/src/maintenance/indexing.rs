@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use homestate_core::{contract::ACTION_PREFIX, encoding::encode_positions};
 
-use super::{Job, tombstones::find_purgeable_tombstones};
+use super::{Job, policy::get_live_file_bytes, tombstones::find_purgeable_tombstones};
 use crate::{
     Result, StorageError, StorageOptions,
     background::get_unix_time_s,
@@ -89,7 +89,7 @@ pub fn index_system_keys(
     let versions: Vec<_> = changed.iter_inline_versions().filter(is_in_small_record).collect();
     cache.load_payloads(versions.into_iter())?;
     let filters = encode_record_filters(cache, retained_count)?;
-    let (output, run) = write_run(cache, changed, &filters, retained_count, options, Compression::Disabled)?;
+    let (output, run) = write_run(cache, changed, &filters, retained_count, options, Compression::Disabled, 0)?;
     manifest.runs.truncate(retained_count);
     manifest.runs.push(Run { file: output.finish()?, ..run });
     manifest.deferred = Deferred {
@@ -150,7 +150,12 @@ pub fn index_tail(
     let compression = if is_index_large { Compression::Enabled } else { job.get_compression() };
     manifest.runs.truncate(retained_count);
     let live_positions = encode_positions(&live_positions);
-    let (mut output, mut run) = write_run(cache, changed, &live_positions, retained_count, options, compression)?;
+    // Nothing can be compacted without the run, and one of a long tail of retirements is large.
+    let count_superseded_bytes =
+        |segment: &Segment| segment.file.length.saturating_sub(get_live_file_bytes(segment) as u64);
+    let freed_bytes = if job == Job::Index { 0 } else { manifest.segments.iter().map(count_superseded_bytes).sum() };
+    let (mut output, mut run) =
+        write_run(cache, changed, &live_positions, retained_count, options, compression, freed_bytes)?;
 
     let files = &mut cache.files;
     manifest.tombstone_ages.record_head(
@@ -182,7 +187,8 @@ fn estimate_merged_bytes(manifest: &Manifest) -> u64 {
     (mean_entry_bytes * (manifest.item_count + manifest.tombstone_count)).min(run_bytes).min(live_bytes)
 }
 
-/// Writes a run that replaces the runs of `cache` after the first `retained_count`. More blocks may follow it.
+/// Writes a run that replaces the runs of `cache` after the first `retained_count`. More blocks may follow it. The
+/// compaction after it frees `freed_bytes`.
 fn write_run(
     cache: &mut LogCache,
     changed: ChangedKeys,
@@ -190,10 +196,12 @@ fn write_run(
     retained_count: usize,
     options: &StorageOptions,
     compression: Compression,
+    freed_bytes: u64,
 ) -> Result<(FileWriter, Run)> {
     let (system_entries, user_entries) = changed.entries.split_at(changed.system_key_count);
     let merged_runs = cache.manifest.runs[retained_count..].to_vec();
     let mut output = FileWriter::create(cache.files.get_directory(), FileKind::Index)?;
+    output.extend_limit(freed_bytes);
     let (actors, is_oldest) = (cache.list_actors(retained_count)?, retained_count == 0);
     let small_block_bytes = options.block_bytes / USER_TO_SYSTEM_BLOCK_RATIO;
     let (actor_table, entry_count) = (write_actor_table(&mut output, &actors, small_block_bytes)?, actors.len() as u64);

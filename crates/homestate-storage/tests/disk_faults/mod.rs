@@ -364,6 +364,29 @@ fn retirement_of_an_index_that_exceeds_the_free_space_completes() {
 }
 
 #[test]
+fn unindexed_retirements_are_reclaimed_although_their_run_takes_most_of_the_free_space() {
+    let mut replica = Replica::create(1);
+    let build_key = |number| String::from_iter(generate_bytes(number, 250).iter().map(|byte| format!("{byte:02x}")));
+    let build_step = |first: u64| (first..first + 20).map(build_key);
+    for first in (0..4000).step_by(20) {
+        replica.apply_writes(build_step(first).map(|key| Write::put(key, "seen")).collect());
+        replica.storage.run_maintenance().unwrap();
+    }
+    let initial_bytes = replica.disk.count_used_bytes();
+    // Release 0.4.0 left such a tail.
+    for first in (0..1200).step_by(20) {
+        let build_retirement = |key| Write { operation: Operation::Retire, ..Write::delete(key) };
+        replica.apply_writes(build_step(first).map(build_retirement).collect());
+    }
+    replica.storage.checkpoint().unwrap();
+    replica.set_free_bytes(500 << 10);
+    replica.storage.reclaim_retired_writes(HOUSEHOLD).unwrap();
+    assert!(replica.disk.count_used_bytes() < initial_bytes);
+    let household = replica.storage.get_household(HOUSEHOLD).unwrap();
+    assert_logs_match(&mut household.lock().unwrap(), &mut replica.expected, &[]);
+}
+
+#[test]
 fn shortage_frees_large_values_that_were_deleted_among_small_items() {
     let disk = MemoryFileSystem::default();
     let options = StorageOptions { file_system: Arc::new(disk.clone()), ..build_manual_options() };

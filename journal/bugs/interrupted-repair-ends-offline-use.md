@@ -20,7 +20,7 @@ before it. Other transactions fail as before, which is the default.
 
 **Siblings.** Gets, listings, conflicts, scopes, imports, exports, request ids and delegated writes use it. So does a removed device.
 
-**Remains.** Actions, `status`, searches and change feeds fail until the repair ends. Everything fails if the index, the epochs or the last
+**Remains.** [Actions](repair-ends-status-search-and-changes.md) fail until the repair ends. Everything fails if the index, the epochs or the last
 commit are damaged. A long wait shows no new writes of other devices, and no erasure. Writes during a repair do not count against the local quota check.
 
 **Tests.** `damaged_stores/offline_use.rs`, and the simulator's kind `repair-use`: 500 seeds from 100 with `device-damage` had 9,534 reads and

@@ -9,8 +9,8 @@ In each case two histories leave the same stored data, and need different answer
 - **The request ids of a private scope that 0.4.0 deleted.** A record has only the id's AES-SIV ciphertext, and its content hash, the guard's fingerprint and the
   summary are hashes of that. The deletion removed the key from the cloud and from every store, and the key's seed was random and never stored. So the files after
   `pay-1` ran cannot be told from those after `pay-2` ran, short of breaking the cipher, which is what the deletion promises. A later `pay-1` must be refused in the first
-  history and run in the second. The records show only the submitter, kind, spend and padded length. Refusing by those would refuse, for good, every new action of a
-  program whose ids have one length, such as UUIDs. A backup from before the deletion has the key, but no running node or device may need one. An
+  history and run in the second. The records show only the submitter, kind, spend and padded length. So both histories are
+  [refused by those](../bugs/private-scope-deleted-before-upgrade-repeats-effects.md) until the records become summaries, after which the id is free. A backup from before the deletion has the key, but no running node or device may need one. An
   `idempotency_key` still prevents the repetition, because its hash needs no key.
 - **The order of two device issuers of 0.4.0.** An issuer has no number or date. A location that is not the archive may be older than the cluster directory, or
   newer. So `--new-lineage` accepts the directory's issuer: refusing a current one would force a replacement, which locks out the devices whose enrollments are lost.

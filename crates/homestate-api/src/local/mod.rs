@@ -189,7 +189,7 @@ impl LocalBackend {
     }
 
     pub(crate) fn read_store<T>(&self, read: impl FnOnce(&mut StoreTransaction<'_>) -> Result<T>) -> Result<T> {
-        block_in_place(|| self.device.read(|view| Ok(read(view))))?
+        block_in_place(|| self.device.read(|view| view.begin_item_access().map(|()| read(view))))?
     }
 }
 

@@ -62,10 +62,14 @@ impl ExecuteOnDevice for GetStatus {
 
 fn get_status(device: &homestate::Device) -> Result<Status> {
     let (status, guard, sync_state) = (device.get_status()?, device.get_guard_status()?, device.get_sync_state());
+    let read_household = |view: &mut homestate::StoreTransaction<'_>| {
+        view.begin_item_access()?;
+        Ok(get_household(view)?)
+    };
     Ok(Status {
         household: device.get_household_id(),
-        // A store that is being repaired has a status, and shows no item.
-        household_name: device.read(|view| Ok(get_household(view)?)).ok().flatten().map(|record| record.name),
+        // A store that is being repaired may lack the record.
+        household_name: device.read(read_household).ok().flatten().map(|record| record.name),
         device: device.get_device_id(),
         connected: sync_state.is_connected(),
         unsynced_writes: status.unsynced_writes,

@@ -95,7 +95,7 @@ impl Device {
 
     pub(super) async fn build_outcome(&self, progress: CallProgress) -> Result<SyncOutcome> {
         let CallProgress { report, target_position, incomplete_cause } = progress;
-        let status = self.context.spawn_blocking(|context| context.store.get_status()).await?;
+        let status = self.context.spawn_blocking(|context| context.store.get_repaired_status()).await?;
         let position = status.staged_position.unwrap_or(status.position);
         let remaining = RemainingWork {
             unsynced_writes: status.unsynced_writes,

@@ -49,6 +49,7 @@ impl Store {
     pub fn get_change_token(&self, prefix: &str) -> Result<ReadToken> {
         limits::validate_prefix(prefix)?;
         self.read(|transaction| {
+            transaction.begin_item_access()?;
             transaction.check_subscribed(prefix)?;
             Ok(transaction.get_prefix_token(prefix)?.with_coverage(Coverage::NoItems))
         })
@@ -62,6 +63,7 @@ impl Store {
             return Err(Error::from_invalid_input(format!("the token is of key {key:?}; changes need a prefix token")));
         };
         self.read(|transaction| {
+            transaction.begin_item_access()?;
             transaction.check_subscribed(prefix)?;
             let scope = match ScopeId::from_key(prefix) {
                 None => Some(Scope::default()),
@@ -135,6 +137,9 @@ impl StoreTransaction<'_> {
         seen: &Knowledge,
         mut visit: impl FnMut(&WriteHeader<'_>, bool) -> ControlFlow<()>,
     ) -> Result<Option<Knowledge>> {
+        if self.former_items.is_some() {
+            return self.scan_unseen_former_writes(seen, visit);
+        }
         check_complete(self)?;
         let (connection, state, after) = (self.connection, &self.state, seen.cursor.position);
         let mut next_position = None;

@@ -1,12 +1,15 @@
 //! What the store holds and how much of it the cloud has.
 
+use std::ops::ControlFlow;
+
 use homestate_core::{
-    Position, Version, knowledge::VersionVector, log::LogSource, quota, restore, token::SelectorSet, view::ItemView,
+    Cursor, Knowledge, Position, Version, knowledge::VersionVector, log::LogSource, quota, restore,
+    system::is_system_key, token::SelectorSet, view::ItemView,
 };
 
 use super::{
     Store, StoreTransaction, files,
-    index::{self, KeyRange},
+    index::{self, KeyRange, RowFilter},
     pending,
 };
 use crate::Result;
@@ -44,30 +47,44 @@ pub struct VersionSummary {
 }
 
 impl Store {
-    /// Returns the store's counts and sizes.
+    /// Returns the store's counts and sizes. During a repair they describe the items that the store shows.
     pub fn get_status(&self) -> Result<Status> {
-        self.read(|transaction| {
-            let held_actions = crate::action::count_held_actions(transaction)?;
-            let relayed_count = count_unconfirmed_log_writes(transaction)?;
-            let quota_bytes = quota::get_quota_bytes(transaction)?;
-            let (connection, state) = (transaction.connection, &transaction.state);
+        self.read(|transaction| transaction.begin_item_access().and_then(|()| self.read_status(transaction)))
+    }
+
+    /// As [`Self::get_status`], but it fails during a repair, with what that waits for.
+    pub(crate) fn get_repaired_status(&self) -> Result<Status> {
+        self.read(|transaction| self.read_status(transaction))
+    }
+
+    fn read_status(&self, transaction: &mut StoreTransaction<'_>) -> Result<Status> {
+        let held_actions = crate::action::count_held_actions(transaction)?;
+        let relayed_count = count_unconfirmed_log_writes(transaction)?;
+        let quota_bytes = quota::get_quota_bytes(transaction)?;
+        let (connection, state) = (transaction.connection, &transaction.state);
+        let (pending_count, conflict_count) = if transaction.former_items.is_some() {
+            let conflicts = transaction.list_former_rows(("", None), RowFilter::Conflicts, |_| false)?;
+            (transaction.count_unsynced_former_writes()?, conflicts.len() as u64)
+        } else {
             let unsynced_counts = state.unpositioned.iter().map(|Version { actor, .. }| {
                 pending::count_writes_after(
                     connection,
                     Version { actor, sequence: state.acknowledged.get_sequence(actor) },
                 )
             });
-            Ok(Status {
-                unsynced_writes: unsynced_counts.sum::<Result<u64>>()? + relayed_count,
-                held_actions,
-                conflict_count: index::count_conflicts(connection, &KeyRange::for_prefix("", None), u32::MAX)?,
-                stored_bytes: self.get_stored_bytes(),
-                live_bytes: state.live_bytes,
-                used_bytes: super::quota::count_used_bytes(transaction)?,
-                quota_bytes,
-                position: state.head.position,
-                staged_position: state.staged.map(|staged| staged.through.position),
-            })
+            let conflict_count = index::count_conflicts(connection, &KeyRange::for_prefix("", None), u32::MAX)?;
+            (unsynced_counts.sum::<Result<u64>>()?, conflict_count)
+        };
+        Ok(Status {
+            unsynced_writes: pending_count + relayed_count,
+            held_actions,
+            conflict_count,
+            stored_bytes: self.get_stored_bytes(),
+            live_bytes: state.live_bytes,
+            used_bytes: super::quota::count_used_bytes(transaction)?,
+            quota_bytes,
+            position: state.head.position,
+            staged_position: state.staged.map(|staged| staged.through.position),
         })
     }
 
@@ -126,6 +143,15 @@ fn list_unconfirmed_actors(transaction: &mut StoreTransaction<'_>) -> Result<Ver
 
 fn count_unconfirmed_log_writes(transaction: &mut StoreTransaction<'_>) -> Result<u64> {
     let Some(limit) = restore::get_confirmation_limit(transaction)? else { return Ok(0) };
+    if transaction.former_items.is_some() {
+        let cursor = Cursor { position: limit, ..Cursor::default() };
+        let (seen, mut write_count) = (Knowledge { cursor, unpositioned: transaction.state.unpositioned.clone() }, 0);
+        transaction.scan_unseen_writes(&seen, |header, _| {
+            write_count += u64::from(!is_system_key(header.key));
+            ControlFlow::Continue(())
+        })?;
+        return Ok(write_count);
+    }
     let (positioned, mut write_count) = (list_unconfirmed_actors(transaction)?, 0);
     let user_keys = SelectorSet::for_user_keys();
     transaction

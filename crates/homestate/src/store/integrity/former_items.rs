@@ -147,6 +147,7 @@ impl StoreTransaction<'_> {
             compaction_horizon,
             purge_horizon,
             unpositioned,
+            acknowledged: salvage.confirmed.clone(),
             live_bytes,
             is_repairing,
             ..State::default()
@@ -213,6 +214,34 @@ impl StoreTransaction<'_> {
                 }
             }
         }
+    }
+
+    /// Calls `visit` with each live write that is not erased, and its key. Their order is unspecified.
+    pub(super) fn visit_former_entries(&self, mut visit: impl FnMut(&str, &IndexEntry)) -> Result<()> {
+        let FormerItems { index, erasures, .. } = self.get_former_items();
+        let changed = self.list_documents::<(String, IndexRow)>(ROW_PREFIX)?;
+        let changed = BTreeMap::from_iter(changed.into_iter().map(|(_, entry)| entry));
+        for (key, row) in index.rows.iter().filter(|(key, _)| !changed.contains_key(*key)).chain(&changed) {
+            let entries = row.iter_visible(self.state.head.position);
+            entries
+                .filter(|entry| !erasures.contains(key, entry.version, entry.get_position()))
+                .for_each(|entry| visit(key, entry));
+        }
+        Ok(())
+    }
+
+    /// Returns the number of salvaged writes that the cloud is not known to have.
+    pub(in crate::store) fn count_unsynced_former_writes(&self) -> Result<u64> {
+        let (FormerItems { rebuilt_state, .. }, mut write_count) = (self.get_former_items(), 0);
+        let mut statement =
+            self.connection.prepare("SELECT count(*) FROM salvaged WHERE actor = ? AND sequence > ?")?;
+        for Version { actor, .. } in self.state.unpositioned.iter() {
+            let acknowledged = [&self.state, rebuilt_state].map(|state| state.acknowledged.get_sequence(actor));
+            let sequence =
+                acknowledged.into_iter().fold(rebuilt_state.actors.read_sequence(self.connection, actor)?, u64::max);
+            write_count += statement.query_row((actor.0 as i64, sequence), |row| row.get::<_, u64>(0))?;
+        }
+        Ok(write_count)
     }
 
     /// Returns one item for each row. Fails if one of their writes is damaged, or was erased.

@@ -16,6 +16,7 @@ mod accepted_loss;
 pub(crate) mod arrivals;
 mod cells;
 pub(crate) mod completion;
+mod former_changes;
 pub(super) mod former_items;
 mod former_log;
 mod image;

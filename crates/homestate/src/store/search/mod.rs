@@ -113,24 +113,28 @@ impl ScopedStore<'_> {
             return Err(Error::from_invalid_input("limit is 0; a search returns at least one item"));
         }
         let (prefix, scope_prefix) = (self.scope.encode_prefix(&options.prefix)?, self.scope.encode_prefix("")?);
-        let has_whole_scope = self.store.read(|transaction| {
+        let coverage = self.store.read(|transaction| {
+            transaction.begin_item_access()?;
             transaction.check_subscribed(&prefix)?;
-            Ok(transaction.check_subscribed(&scope_prefix).is_ok())
+            // During a repair an item outside the prefix may be damaged.
+            Ok((transaction.state.is_repairing, transaction.check_subscribed(&scope_prefix).is_ok()))
         });
-        let has_whole_scope = has_whole_scope.map_err(|error| self.store.decode_error(error))?;
+        let (is_repairing, has_whole_scope) = coverage.map_err(|error| self.store.decode_error(error))?;
         let Some(expression) = text::build_expression(query) else { return Ok(SearchHits::default()) };
-        let indexed_prefix = if has_whole_scope { &scope_prefix } else { &prefix };
+        let indexed_prefix = if has_whole_scope && !is_repairing { &scope_prefix } else { &prefix };
         let search = Search { scope: self.scope, indexed_prefix, prefix: &prefix, expression, limit: options.limit };
 
-        let mut memory_indexes = self.store.search.lock();
-        let directory = self.store.get_directory();
-        let result = match search.run(self.store, directory, &mut memory_indexes) {
+        let (mut kept_indexes, mut temporary_indexes) = (self.store.search.lock(), MemoryIndexes::new());
+        // No index of the former items may outlast the repair, or an erasure that it downloads.
+        let memory_indexes = if is_repairing { &mut temporary_indexes } else { &mut *kept_indexes };
+        let directory = self.store.get_directory().filter(|_| !is_repairing);
+        let result = match search.run(self.store, directory, memory_indexes) {
             // The index is damaged, or was deleted during the search.
             Err(SearchError::Index(error)) => {
                 tracing::debug!(%error, "building the search index again");
                 discard_indexes(self.store)
                     .map_err(Into::into)
-                    .and_then(|()| search.run(self.store, directory, &mut memory_indexes))
+                    .and_then(|()| search.run(self.store, directory, memory_indexes))
             }
             result => result,
         };
@@ -210,6 +214,7 @@ impl Search<'_> {
         index: &SearchIndex,
         transaction: &mut StoreTransaction<'_>,
     ) -> Result<(Vec<Item>, ReadPoint, bool), SearchError> {
+        transaction.begin_item_access()?;
         transaction.check_subscribed(self.indexed_prefix)?;
         let point = transaction.get_read_point()?;
         index.begin()?;

@@ -49,7 +49,7 @@ fn a_relayed_write_waits_for_its_damaged_dependency_and_is_not_dropped() {
 fn an_own_write_waits_for_its_damaged_dependency_and_the_error_names_the_device() {
     for erases_page in [false, true] {
         let mut network = lose_relayed_document(HUB, erases_page);
-        let error = network.stores[HUB].get_status().unwrap_err().to_string();
+        let error = network.stores[HUB].get_guard_status().unwrap().problem.unwrap();
         assert!(error.ends_with(&build_principal(PHONE).device.to_string()), "{error}");
         assert_eq!(sync_and_list_keys(&mut network, [PHONE, HUB]), ["document", "earlier", "reference"]);
         assert_eq!(network.stores[HUB].verify().unwrap(), Default::default());
@@ -250,7 +250,7 @@ fn without_a_record_of_the_recipients_only_an_original_store_or_a_removal_ends_t
         for index in [PHONE, LAPTOP, HUB, HUB] {
             assert!(sync_and_list_keys(&mut network, [index, PHONE]).is_empty());
         }
-        let error = network.stores[PHONE].get_status().unwrap_err().to_string();
+        let error = network.stores[PHONE].get_guard_status().unwrap().problem.unwrap();
         assert!(error.ends_with(&format!(": {}", build_principal(HUB).device)), "{error}");
         if is_removed {
             network.remove_device(HUB);

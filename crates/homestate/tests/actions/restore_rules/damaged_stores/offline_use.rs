@@ -1,6 +1,6 @@
 //! An application's reads and writes while a repair runs.
 
-use homestate::{PageRequest, Write};
+use homestate::{PageRequest, SearchOptions, Write};
 
 use super::*;
 
@@ -62,6 +62,81 @@ fn interrupted_repair_shows_the_intact_items_and_never_the_absence_of_a_damaged_
     assert!(matches!(laptop.list("photo/"), Err(Error::Damaged(_))));
     assert!(matches!(laptop.list(""), Err(Error::Damaged(_))));
     assert!(matches!(laptop.list_actions(), Err(Error::Damaged(_))));
+}
+
+#[test]
+fn interrupted_repair_has_the_status_of_the_items_that_it_shows() {
+    let mut world = ArchivedWorld::create();
+    world.get_store(PHONE).put("photo/1", build_photo()).unwrap();
+    [PHONE, LAPTOP].into_iter().for_each(|index| _ = world.get_store(index).put("rule/a", "concurrent").unwrap());
+    world.sync_all();
+    world.sync(LAPTOP);
+    world.get_store(LAPTOP).put("rule/b", "unsent").unwrap();
+    let before = world.get_store(LAPTOP).get_status().unwrap();
+    assert_eq!((before.unsynced_writes, before.conflict_count), (1, 1));
+    damage_photo(&mut world, LAPTOP);
+    let laptop = world.get_store(LAPTOP);
+    assert_eq!(laptop.get_status().unwrap(), before);
+    laptop.put("rule/c", "later").unwrap();
+    assert_eq!(laptop.get_status().unwrap().unsynced_writes, 2);
+    assert!(laptop.get_guard_status().unwrap().problem.unwrap().contains("actions are suspended"));
+}
+
+#[test]
+fn search_of_an_interrupted_repair_fails_only_if_its_prefix_has_a_damaged_write() {
+    let mut world = create_interrupted_world();
+    let search = |world: &World, query, prefix: &str| {
+        let hits = world.get_store(LAPTOP).search(query, &SearchOptions { prefix: prefix.into(), limit: 9 })?;
+        Ok::<_, Error>(hits.items.len())
+    };
+    assert_eq!(["old", "unsent"].map(|query| search(&world, query, "rule/").unwrap()), [3, 1]);
+    world.get_store(LAPTOP).get("rule/a").unwrap();
+    world.get_store(LAPTOP).put("rule/a", "unsent").unwrap();
+    assert_eq!(["old", "unsent"].map(|query| search(&world, query, "rule/").unwrap()), [2, 2]);
+    assert!(matches!(search(&world, "old", ""), Err(Error::Damaged(_))));
+    world.sync(LAPTOP);
+    assert_eq!(search(&world, "unsent", "").unwrap(), 2);
+}
+
+#[test]
+fn change_feed_continues_through_a_repair_and_names_the_damaged_write() {
+    let mut world = ArchivedWorld::create();
+    let mut token = world.get_store(LAPTOP).get_change_token("").unwrap();
+    world.get_store(PHONE).put("rule/a", "old").unwrap();
+    world.get_store(PHONE).put("photo/1", build_photo()).unwrap();
+    [PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
+    world.get_store(LAPTOP).put("rule/z", "unsent").unwrap();
+    damage_photo(&mut world, LAPTOP);
+    world.get_store(LAPTOP).put("rule/b", "new").unwrap();
+    let mut read_changes = |world: &World| {
+        let mut changes = Vec::new();
+        loop {
+            let page = world.get_store(LAPTOP).read_changes(&token, 1).unwrap();
+            assert!(!page.is_reset && page.changes.len() <= 1);
+            changes.extend(page.changes.into_iter().map(|change| (change.key, change.device, change.is_delete)));
+            token = page.token;
+            if !page.has_more {
+                return changes;
+            }
+        }
+    };
+    let build_change = |key: &str, index, is_delete| (key.to_owned(), get_device_id(index), is_delete);
+    let expected = [("rule/a", PHONE), ("photo/1", PHONE), ("rule/z", LAPTOP), ("rule/b", LAPTOP)];
+    assert_eq!(read_changes(&world), expected.map(|(key, index)| build_change(key, index, false)));
+    assert_eq!(read_changes(&world), []);
+    world.get_store(LAPTOP).delete("rule/b").unwrap();
+    assert_eq!(read_changes(&world), [build_change("rule/b", LAPTOP, true)]);
+    world.get_store(PHONE).put("rule/c", "later").unwrap();
+    [PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
+    assert_eq!(read_changes(&world), [build_change("rule/c", PHONE, false)]);
+}
+
+/// Known issue, rank 3: A store under repair takes no action, and shows none, until the repair has ended.
+#[test]
+#[should_panic(expected = "the action is not held")]
+fn known_issue_store_under_repair_takes_no_action() {
+    let world = create_interrupted_world();
+    world.get_store(LAPTOP).submit_action(Action::new("flight", "book")).expect("the action is not held");
 }
 
 #[test]

@@ -7,3 +7,4 @@
 | The recorder of `tests/audit`, and the testers' second checker | They changed budgets and refunded with `http-token` under an approval rule, which is now 403 | They send `approval-token` for those operations. `only_the_approval_token_approves_or_drops_the_rule` asserts the refusal |
 | `restored_store_ends_the_unclaimed_effect_of_a_forgotten_action_and_a_copy_does_not` | It expected a copy to leave the effect of a store that has been silent since its replacement, which is the bug `moved-store-leaves-effect-unclaimed` | `store_ends_the_unclaimed_effect_of_a_forgotten_action_unless_another_coexists`: that effect is `not_run`, refunded and never run by the original. It succeeds if the original has synchronized since |
 | `renewed_permit_of_a_resubmitted_action_keeps_the_first_expiry` | Its setup needed that effect to stay unclaimed | The original synchronizes once after the copy. The checks are the same |
+| The simulator's sequences | A dependency without an executor had `writes_on_success`, and no client reports it. Its dependents now wait for that report | Such a dependency has none. They were never applied, so no check and no random draw changes |

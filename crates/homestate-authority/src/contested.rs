@@ -6,7 +6,7 @@ use bytes::Bytes;
 use homestate_core::{
     DeviceId, Error, Position, Result,
     batch::WriteHeader,
-    contract::{self, ActionId, ContestedCause, ContestedWatches},
+    contract::{self, ActionId, ContestedCause, ContestedWatches, LateWrites},
     encoding::{decode_positions, encode_positions},
     system::{self, SystemKey},
     token::{NEWER_READ_PREFIX, NewerReads, SelectorSet},
@@ -40,33 +40,47 @@ pub(super) fn has_unmarked_actions(overlay: &mut Overlay<'_>) -> Result<bool> {
 }
 
 impl Evaluator<'_> {
-    /// Marks the actions of the cloud service and of signed-in members that the round's writes contest.
+    /// Marks the actions of the cloud service and of signed-in members that the round's writes contest, and the old commits of
+    /// any submitter that [`LateWrites`] do.
     pub fn mark_contested_actions(&mut self) -> Result<()> {
         let (overlay, watches) = (&mut self.overlay, &mut self.household.watches);
         let now_ms = overlay.now_ms;
-        let (user_keys, mut oldest_read) = (SelectorSet::for_user_keys(), u64::MAX);
-        // Most households have no watch, and their uploads are not scanned.
-        if !overlay.has_writes(&user_keys) || !watches.refresh(overlay, now_ms)? {
+        let user_keys = SelectorSet::for_user_keys();
+        if !overlay.has_writes(&user_keys) {
             return Ok(());
         }
+        let has_watches = watches.refresh(overlay, now_ms)?;
+        // The uploads of a household that has never had a watch are not scanned.
+        if !has_watches && !LateWrites::are_possible(overlay)? {
+            return Ok(());
+        }
+        let mut oldest_reads = Vec::<(DeviceId, Position)>::new();
         overlay.visit_headers(&user_keys, |header| {
-            if !header.is_purge() {
-                oldest_read = oldest_read.min(header.read_position);
+            match oldest_reads.iter_mut().rfind(|(id, _)| *id == header.device) {
+                _ if header.is_purge() => {}
+                Some((_, position)) => *position = header.read_position.min(*position),
+                None => oldest_reads.push((header.device, header.read_position)),
             }
         });
-        if oldest_read == u64::MAX {
-            return Ok(());
-        }
+        let late_writes = LateWrites::load(overlay, &oldest_reads)?;
+        let oldest_read = oldest_reads.iter().map(|(_, position)| *position).min();
+        let Some(oldest_read) = oldest_read.filter(|_| has_watches || late_writes.is_some()) else { return Ok(()) };
         let mut newer_reads = NewerReads::default();
         let declarations = SelectorSet::for_prefixes([NEWER_READ_PREFIX]);
         overlay.visit_headers(&declarations, |header| _ = newer_reads.add_declaration(header));
         let get_seen_position = newer_reads.resolve_positions(overlay)?;
-        let contested = watches.take_contested(overlay, oldest_read, now_ms, |overlay, selectors, visit| {
-            overlay.visit_headers(selectors, |header| match get_seen_position(header) {
-                read_position if read_position == header.read_position => visit(header),
-                read_position => visit(&WriteHeader { read_position, ..header.clone() }),
-            })
-        })?;
+        let visit_writes =
+            |overlay: &Overlay<'_>, selectors: &SelectorSet<'_>, visit: &mut dyn FnMut(&WriteHeader<'_>)| {
+                overlay.visit_headers(selectors, |header| match get_seen_position(header) {
+                    read_position if read_position == header.read_position => visit(header),
+                    read_position => visit(&WriteHeader { read_position, ..header.clone() }),
+                })
+            };
+        let mut contested = watches.take_contested(overlay, oldest_read, now_ms, visit_writes)?;
+        if let Some(mut late_writes) = late_writes {
+            visit_writes(overlay, &user_keys, &mut |header| late_writes.add_write(header));
+            contested.extend(late_writes.find_contested(overlay, now_ms)?);
+        }
         if contested.is_empty() { Ok(()) } else { self.contest_actions(contested) }
     }
 
@@ -125,7 +139,7 @@ impl Evaluator<'_> {
     }
 }
 
-/// Adds to `action_ids` those of the watches at `positions` in the committed record that has the first of them.
+/// Adds to `action_ids` those of the watches and action records at `positions` in the committed record that has the first of them.
 fn read_action_ids(
     overlay: &mut Overlay<'_>,
     positions: &RoaringTreemap,
@@ -135,9 +149,10 @@ fn read_action_ids(
     records.iter().try_for_each(|record| {
         record.visit_selected_writes::<Error>(
             |position, _| positions.contains(position),
-            |position, _, value| {
+            |position, entry, value| {
                 // A decoding error would repeat in each round, and block the household.
-                action_ids.extend(contract::decode_watched_id(value).ok().map(|id| (position, id)));
+                let id = ActionId::parse_key(entry.header.key).or_else(|| contract::decode_watched_id(value).ok());
+                action_ids.extend(id.map(|id| (position, id)));
                 Ok(())
             },
         )

@@ -516,6 +516,18 @@ impl ItemView for Overlay<'_> {
         Ok(items)
     }
 
+    fn list_version_ids(&mut self, prefix: &str, limit: usize) -> Result<Vec<(Version, Option<Position>)>> {
+        let pending_keys = self.find_pending_keys(prefix, None);
+        let mut versions = self.log.list_version_ids(prefix, limit)?;
+        for key in pending_keys.iter().take(limit) {
+            let committed = self.log.get_versions(key)?;
+            versions.retain(|(version, _)| committed.versions.iter().all(|live| live.version != *version));
+            let item = Some(self.apply_round_writes(committed)?).filter(|item| !item.is_absent());
+            versions.extend(item.iter().flat_map(|item| &item.versions).map(|live| (live.version, live.position)));
+        }
+        Ok(versions)
+    }
+
     fn scan_changes(
         &mut self,
         after: Position,

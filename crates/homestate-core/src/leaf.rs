@@ -78,6 +78,7 @@ impl LeafFilter {
             // The gate's version is the cloud's, so the leaf writes its own with each commit, in `restore_decision`. It
             // must hold that version to upload it again after a restore that has lost it.
             IdempotencyKey => author == self.device,
+            SuccessIndex => key.starts_with(&format!("{}{}/", kind.get_prefix(), self.device)),
             LeafSummaries => key.starts_with(&build_summary_root(self.device)),
             Invite | ExternalId | Outbox | Effect | EffectRetry | Watch | WatchQueue | Summaries | Delegation
             | ReplacedValue | SeenCommits => false,

@@ -59,6 +59,26 @@ pub trait ItemView {
         Ok((items, is_exhausted))
     }
 
+    /// Returns the versions, each with its position, of up to `limit` first items under `prefix`. A node reads no value for it.
+    fn list_version_ids(&mut self, prefix: &str, limit: usize) -> Result<Vec<(Version, Option<Position>)>> {
+        let mut items = Vec::new();
+        loop {
+            let after_key = items.last().map(|item: &Item| item.key.clone());
+            let (page, is_exhausted) = self.fetch_items(prefix, after_key.as_deref(), limit - items.len())?;
+            items.extend(page.into_iter().map(|mut item| {
+                item.versions.iter_mut().for_each(|live| live.value = None);
+                item
+            }));
+            if is_exhausted || items.len() >= limit {
+                return Ok(items
+                    .iter()
+                    .flat_map(|item| &item.versions)
+                    .map(|live| (live.version, live.position))
+                    .collect());
+            }
+        }
+    }
+
     /// Returns the items of `keys`, absent ones included. It ends after the item with which their values reach
     /// [`MAX_PAGE_VALUE_BYTES`].
     fn fetch_keys(&mut self, keys: &[String]) -> Result<Vec<Item>> {

@@ -9,7 +9,7 @@ use crate::{
     item::{Item, LiveVersion},
     limits::MAX_VALUE_BYTES,
     membership,
-    model::trail::{Trail, TrailContent, TrailHeader},
+    model::trail::{ListedVersions, Trail, TrailContent, TrailHeader},
     scope::Scopes,
     token::{Read, ReadSet, Selector},
     view::ItemView,
@@ -39,15 +39,16 @@ pub fn audit_action(
     let trail = match (record.and_then(|record| record.details.trail), submission) {
         (None, Some(submission)) => {
             let header = TrailHeader::new(submission, "", 0);
-            Some(Trail::new(header, submission, get_kind_policy(view, &submission.kind)?.as_ref(), false)?)
+            let listed = ListedVersions::collect(view, &submission.reads)?;
+            Some(Trail::new(header, submission, get_kind_policy(view, &submission.kind)?.as_ref(), false, &listed)?)
         }
         (trail, _) => trail,
     };
     let content = trail.as_ref().and_then(Trail::decode_content);
     let has_detail = content.is_some();
-    let TrailContent { policy, payload: shared_payload, read_count, reads } = content.unwrap_or_default();
+    let TrailContent { policy, payload: shared_payload, read_count, reads, listed } = content.unwrap_or_default();
     let mut limit = ItemLimit { item_count: MAX_AUDITED_ITEMS, byte_count: MAX_VALUE_BYTES };
-    let reads = reads.into_iter().map(|(read, knowledge)| audit_read(view, read, knowledge, &mut limit));
+    let reads = reads.into_iter().map(|(read, knowledge)| audit_read(view, read, knowledge, &listed, &mut limit));
     let reads = reads.collect::<Result<Vec<_>>>()?;
     let find_approver = |expected| {
         let approver = &verdict.as_ref().filter(|stored| stored.verdict == expected)?.approver;
@@ -88,6 +89,7 @@ fn audit_read(
     view: &mut dyn ItemView,
     read: Read,
     knowledge: Option<Knowledge>,
+    listed: &ListedVersions,
     limit: &mut ItemLimit,
 ) -> Result<AuditedRead> {
     let (key, is_prefix) = (read.get_name().to_owned(), matches!(read.selector, Selector::Prefix(_)));
@@ -97,6 +99,7 @@ fn audit_read(
         Err(Error::InvalidInput(_)) => false,
         result => result.map(|()| true)?,
     };
+    audited.versions.extend(listed.0.get(&audited.key).into_iter().flatten());
     match (&read.selector, knowledge) {
         (Selector::Key { key, versions, is_absent }, _) => {
             (audited.versions, audited.has_all_items) = (versions.to_vec(), *is_absent);
@@ -117,6 +120,7 @@ fn audit_read(
             for mut item in items {
                 item.versions.retain(is_seen);
                 is_complete &= limit.add_values(&item, &mut audited.items);
+                item.versions.retain(|live| !audited.versions.contains(&live.version));
                 audited.versions.extend(item.get_version_ids());
             }
             let reads = ReadSet { groups: vec![(knowledge, vec![read.clone()])] };

@@ -31,7 +31,7 @@ use crate::{
         policy::{POLICY_KEY, get_kind_policy},
         record::{apply_submitted_writes, get_record_or_hold, insert_record},
         replacements::Replacements,
-        trail::{Trail, TrailHeader},
+        trail::{ListedVersions, Trail, TrailHeader},
     },
     request::Context,
     view::ItemView,
@@ -134,6 +134,7 @@ pub(super) struct Evaluation<'a> {
     /// For its own spend, or for the sum of its group.
     pub needs_approval: bool,
     terms: PolicyEvaluation,
+    listed_versions: ListedVersions,
     /// It had a held record before this evaluation.
     pub is_stored: bool,
     /// Its commit has the outcome `unknown`. See [`log_gap`].
@@ -238,8 +239,15 @@ impl<'a> Evaluation<'a> {
             if let Decision::Held(hold) = &record.decision { hold.expires_at_ms } else { expires_at_ms };
         let stored_header = record.details.trail.as_ref().and_then(Trail::decode_header);
         let submitted_at_ms = stored_header.map_or(submitted_at_ms, |header| header.submitted_at_ms);
+        let stored_content = record.details.trail.as_ref().filter(|_| record.is_held()).and_then(Trail::decode_content);
+        let listed_versions = match stored_content.map(|content| content.listed) {
+            Some(listed) if !listed.0.is_empty() => listed,
+            _ if record.is_held() => ListedVersions::collect(context.transaction, &submission.reads)?,
+            _ => ListedVersions::default(),
+        };
         Ok(Self {
             input,
+            listed_versions,
             record,
             expires_at_ms,
             submitted_at_ms,
@@ -349,7 +357,8 @@ impl<'a> Evaluation<'a> {
         let header = TrailHeader::new(submission, &principal.member, self.submitted_at_ms);
         let is_payload_shared =
             self.needs_approval || submission.executor == Executor::Cloud || principal.device == DeviceId::CLOUD;
-        self.record.details.trail = Some(Trail::new(header, submission, Some(&self.terms.policy), is_payload_shared)?);
+        self.record.details.trail =
+            Some(Trail::new(header, submission, Some(&self.terms.policy), is_payload_shared, &self.listed_versions)?);
         Ok(())
     }
 

@@ -16,7 +16,7 @@ use crate::{
     model::{
         record::{apply_writes, insert_record},
         replacements::Replacements,
-        trail::{Trail, TrailHeader},
+        trail::{ListedVersions, Trail, TrailHeader},
     },
     token::Read,
     view::{ItemView, Transaction},
@@ -192,6 +192,7 @@ pub fn commit_locally(
     let (id, mut writes) = (ActionId::new(&submission.request_id, context.principal.device), submission.writes.clone());
     RelatedWrites::load(transaction, id.device, &submission.extension.relations)?
         .extend_bases(transaction, &mut writes)?;
+    let listed = ListedVersions::collect(transaction, &submission.reads)?;
     let replacements = Replacements::collect(transaction, &writes)?;
     commit.writes = apply_writes(transaction, writes)?;
     let details = RecordDetails { replacements: replacements.for_versions(commit.writes), ..RecordDetails::default() };
@@ -201,7 +202,7 @@ pub fn commit_locally(
         context.principal,
         submission,
         Decision::Committed(Box::new(commit)),
-        details,
+        (details, listed),
         [wall_ms; 2],
     )
 }
@@ -214,7 +215,8 @@ pub fn record_locally(
     decision: Decision,
     times_ms: [i64; 2],
 ) -> Result<ActionRecord> {
-    insert_local_record(transaction, principal, submission, decision, RecordDetails::default(), times_ms)
+    let listed = ListedVersions::collect(transaction, &submission.reads)?;
+    insert_local_record(transaction, principal, submission, decision, (RecordDetails::default(), listed), times_ms)
 }
 
 fn insert_local_record(
@@ -222,7 +224,7 @@ fn insert_local_record(
     principal: &Principal,
     submission: &Submission,
     decision: Decision,
-    details: RecordDetails,
+    (details, listed): (RecordDetails, ListedVersions),
     [submitted_at_ms, decided_at_ms]: [i64; 2],
 ) -> Result<ActionRecord> {
     let position = transaction.get_knowledge()?.cursor.position;
@@ -231,7 +233,8 @@ fn insert_local_record(
         decided_at_ms: Some(decided_at_ms),
         ..TrailHeader::new(submission, &principal.member, submitted_at_ms)
     };
-    let trail = Trail::new(header, submission, Some(&get_kind_policy(transaction, &kind)?.unwrap_or_default()), false)?;
+    let policy = get_kind_policy(transaction, &kind)?.unwrap_or_default();
+    let trail = Trail::new(header, submission, Some(&policy), false, &listed)?;
     let details = RecordDetails { trail: Some(trail), ..details };
     let mut record = ActionRecord { content_hash, kind, position, decided_at_ms: None, decision, details };
     clear_refusal(transaction, &submission.reads, &mut record)?;

@@ -72,8 +72,8 @@ pub use self::{
     sync_wait::{build_full_gate_cause, get_version_1_restore_hold, has_revertible_write_off, list_sync_wait_ids},
     untrusted::UntrustedResult,
     watch::{
-        ContestedWatches, ContestingWrites, MAX_WATCHED_ACTIONS, ReuploadWatches, ServiceWatches, WATCH_DURATION_MS,
-        contest_action, decode_watched_id, mark_contested,
+        ContestedWatches, ContestingWrites, LateWrites, MAX_WATCHED_ACTIONS, ReuploadWatches, ServiceWatches,
+        WATCH_DURATION_MS, contest_action, decode_watched_id, mark_contested,
     },
     write_basis::{UnreadWrite, prepare_basis},
 };

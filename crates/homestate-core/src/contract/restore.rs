@@ -23,7 +23,7 @@ use crate::{
     model::{
         idempotency::{build_idempotency_key, take_idempotency_key},
         record::{apply_submitted_writes, find_records},
-        trail::{Trail, TrailHeader},
+        trail::{ListedVersions, Trail, TrailHeader},
     },
     request::Context,
     restore::{self, RestoreId},
@@ -200,7 +200,8 @@ pub fn restore_decision(
         // The reply had no trail, and the policy of that time is unknown.
         if record.details.trail.is_none() {
             let header = TrailHeader::new(submission, member, submitted_at_ms);
-            record.details.trail = Some(Trail::new(header, submission, None, false)?);
+            let listed = ListedVersions::collect(transaction, &submission.reads)?;
+            record.details.trail = Some(Trail::new(header, submission, None, false, &listed)?);
             super::erasure::clear_refusal(transaction, &submission.reads, &mut record)?;
         }
         write_record(transaction, id, &record)?;

@@ -3,6 +3,10 @@
 //! A submitter that records the success applies them in the same transaction, offline too. Otherwise the authority does when
 //! it sees the outcome. A receipt tells each that the other has.
 
+mod index;
+
+use std::collections::BTreeSet;
+
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
@@ -26,8 +30,6 @@ use crate::{
 };
 
 const SUCCESS_WRITES_PREFIX: &str = SystemKey::SuccessWrites.get_prefix();
-/// Bounds the cost of [`find_pending_predecessors`]. The write of a further action stays as a conflict.
-const MAX_COMPARED_ACTIONS: usize = 64;
 
 #[derive(Serialize, Deserialize)]
 struct SuccessWrites {
@@ -68,6 +70,10 @@ impl SuccessWrites {
             return Ok(None);
         }
         system::read_first_value(view, &id.build_key(SUCCESS_WRITES_PREFIX))
+    }
+
+    fn list_index_keys(&self, id: &ActionId) -> BTreeSet<String> {
+        index::list_entry_keys(id, self.cursor.position, &self.writes)
     }
 
     /// Does nothing if the writes are applied already, or `record` lacks the outcome.
@@ -147,6 +153,7 @@ pub(super) fn store_success_writes(
     submission: &Submission,
 ) -> Result<()> {
     let Some(writes) = SuccessWrites::from_submission(transaction, submission)? else { return Ok(()) };
+    index::add_entries(transaction, &writes.list_index_keys(id))?;
     system::write_value(transaction, &id.build_key(SUCCESS_WRITES_PREFIX), &writes)
 }
 
@@ -209,12 +216,13 @@ pub(super) fn supersede_success_writes(
     Ok(())
 }
 
-/// Applies or discards the writes of an action whose outcome is final.
+/// Applies or discards the writes of an action whose outcome is known. Those of a failure that only a report has stated stay.
 pub(super) fn settle_success_writes(context: &mut Context<'_>, id: &ActionId, record: &ActionRecord) -> Result<()> {
+    let Some(writes) = SuccessWrites::load(context.transaction, id)? else { return Ok(()) };
+    index::delete_entries(context.transaction, &writes.list_index_keys(id))?;
     if record.get_commit().is_some_and(Commit::may_yet_succeed) {
         return Ok(());
     }
-    let Some(writes) = SuccessWrites::load(context.transaction, id)? else { return Ok(()) };
     if let Some(commit) = record.get_commit().filter(|commit| commit.rewrite_count > 0) {
         retire_replaced_writes(context.transaction, id, commit, writes.shared_keys.clone())?;
     }
@@ -237,10 +245,9 @@ pub fn find_pending_predecessors(
     if keys.is_empty() || !view.may_have_items(SUCCESS_WRITES_PREFIX)? {
         return Ok(predecessors);
     }
-    for item in view.fetch_items(SUCCESS_WRITES_PREFIX, None, MAX_COMPARED_ACTIONS)?.0 {
-        let pending_id = ActionId::parse_prefixed_key(SUCCESS_WRITES_PREFIX, &item.key);
-        if let Some(pending_id) = pending_id.filter(|pending_id| pending_id.device == id.device && pending_id != id)
-            && let Some(stored) = system::decode_item::<SuccessWrites>(&item, |first, _| first)?
+    for pending_id in index::list_candidates(view, id.device, &submission.extension.writes_on_success)? {
+        if pending_id != *id
+            && let Some(stored) = SuccessWrites::load(view, &pending_id)?
             && let Some(write) = stored.writes.into_iter().find(|write| keys.contains(&write.key))
             && let Some(record) = get_record(view, &pending_id)?
         {
@@ -279,7 +286,12 @@ pub(super) fn clear_success_writes(transaction: &mut dyn Transaction, range: &su
             if !transaction.has_capacity() {
                 return Ok(false);
             }
+            let id = ActionId::parse_prefixed_key(SUCCESS_WRITES_PREFIX, &item.key);
+            let list_index_keys =
+                |stored: &SuccessWrites| id.as_ref().map(|id| stored.list_index_keys(id)).unwrap_or_default();
+            let previous_keys = list_index_keys(&stored);
             stored.writes.retain(|write| !range.has_name(&write.key));
+            index::delete_entries(transaction, &(&previous_keys - &list_index_keys(&stored)))?;
             stored.shared_keys.retain(|(_, key)| !range.has_name(key));
             system::write_value(transaction, &item.key, &stored)?;
         }

@@ -5,6 +5,7 @@
 //! A `read_position` is compared only with positions of the log that its author had read. Where a restore hides which log
 //! that was, the cause is [`ContestedCause::Unverifiable`].
 
+mod late_writes;
 mod reupload;
 mod service;
 mod storage;
@@ -13,6 +14,7 @@ use std::collections::BTreeMap;
 
 pub(super) use self::storage::{add_watch, clear_watches};
 pub use self::{
+    late_writes::LateWrites,
     reupload::ReuploadWatches,
     service::ServiceWatches,
     storage::{MAX_WATCHED_ACTIONS, decode_watched_id},
@@ -28,7 +30,7 @@ use crate::{
 const DAY_MS: i64 = 24 * 3600 * 1000;
 pub const WATCH_DURATION_MS: i64 = 7 * DAY_MS;
 
-/// The contested actions with their causes and writes, each by the position of its watch's write.
+/// The contested actions with their causes and writes, each by the position of the write of its watch or its record.
 pub type ContestedWatches = BTreeMap<Position, (ActionId, ContestedCause, ContestingWrites)>;
 
 /// The first writes that contest a commit, one for each key, with their devices and times.

@@ -25,7 +25,7 @@ fn build_key(device: DeviceId) -> String {
 }
 
 /// Returns 0 if `device` has recorded no cursor of this log.
-fn get_device_position(view: &mut dyn ItemView, device: DeviceId) -> Result<Position> {
+pub(crate) fn get_device_position(view: &mut dyn ItemView, device: DeviceId) -> Result<Position> {
     let select_earlier = |left: Cursor, right: Cursor| if left.position < right.position { left } else { right };
     match system::read_value(view, &build_key(device), select_earlier)? {
         Some(cursor) if view.contains_cursor(cursor)? => Ok(cursor.position),

@@ -50,7 +50,7 @@ pub struct AuditedRead {
     /// The key, or the prefix.
     pub key: String,
     pub is_prefix: bool,
-    /// Those that the read of a key returned. Those of `items` for a prefix.
+    /// Those that the read returned. For prefixes: up to 100 together that were live at the first check, and those of `items`.
     pub versions: Vec<Version>,
     /// The values that the read returned and that no write has replaced. An audit has up to 100, of 1 MiB together.
     pub items: Vec<ActionWrite>,

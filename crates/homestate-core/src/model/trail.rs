@@ -3,7 +3,7 @@
 //! It follows the record in the record's item, so it costs the gate no write, and is replicated, restored and retired with
 //! the record. Replies and summaries lack it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -17,11 +17,16 @@ use crate::{
     ActorId, Knowledge, Result, Version,
     delegation::Delegation,
     encoding::append_document,
-    token::{Coverage, Read, Selector},
+    token::{Coverage, Read, ReadSet, Selector},
+    view::ItemView,
 };
 
 /// The reads that exceed it are only counted, because every device downloads the record.
 const MAX_READS_BYTES: usize = 1 << 10;
+/// Of all prefix reads together. They do not count against [`MAX_READS_BYTES`].
+const MAX_LISTED_VERSIONS: usize = 100;
+/// About as many as fit in [`MAX_READS_BYTES`].
+const MAX_LISTED_PREFIXES: usize = 32;
 /// Of the payload, and of the policy's terms. A larger one is omitted.
 const MAX_PART_BYTES: usize = 8 << 10;
 /// Holds a few reads without a reallocation.
@@ -67,11 +72,11 @@ impl RecordDetails {
     pub fn erase(&mut self, is_erased: impl Fn(&str) -> bool, erases_payload: bool) {
         self.contesting_writes = self.contesting_writes.iter().filter(|(key, _)| !is_erased(key)).cloned().collect();
         self.trail = self.trail.take().and_then(|trail| {
-            let TrailContent { policy, payload, read_count, reads } = trail.decode_content()?;
+            let TrailContent { policy, payload, read_count, reads, listed } = trail.decode_content()?;
             let reads = reads.iter().filter(|(read, _)| !is_erased(read.get_name()));
             let (payload, reads) =
                 (payload.filter(|_| !erases_payload), reads.map(|(read, seen)| (read, seen.as_ref())));
-            Trail::encode(trail.decode_header()?, policy.as_ref(), payload.as_ref(), read_count, reads).ok()
+            Trail::encode(trail.decode_header()?, policy.as_ref(), payload.as_ref(), read_count, reads, &listed).ok()
         });
     }
 }
@@ -105,6 +110,39 @@ pub(crate) struct TrailContent {
     pub read_count: usize,
     /// A prefix has the writes that its reader had seen.
     pub reads: Vec<(Read, Option<Knowledge>)>,
+    pub listed: ListedVersions,
+}
+
+/// By prefix, the versions that an action's prefix reads have returned. A token has only its reader's knowledge.
+#[derive(Debug, Default)]
+pub(crate) struct ListedVersions(pub BTreeMap<String, Vec<Version>>);
+
+impl ListedVersions {
+    /// Returns those that are live in `view`. Call it before the action's writes are applied.
+    pub fn collect(view: &mut dyn ItemView, reads: &ReadSet) -> Result<Self> {
+        let (mut listed, mut free_count) = (Self::default(), MAX_LISTED_VERSIONS);
+        let reads = reads.groups.iter().flat_map(|(knowledge, reads)| reads.iter().map(move |read| (knowledge, read)));
+        let prefix_reads =
+            reads.filter(|(_, read)| matches!(read.selector, Selector::Prefix(_)) && !Delegation::is_declaration(read));
+        for (knowledge, read) in prefix_reads.take(MAX_LISTED_PREFIXES) {
+            let prefix = read.get_name();
+            if free_count == 0 || listed.0.contains_key(prefix) {
+                continue;
+            }
+            // A cursor of a lost log says nothing about the positions of this one.
+            let position = if view.contains_cursor(knowledge.cursor)? { knowledge.cursor.position } else { 0 };
+            let mut versions = view.list_version_ids(prefix, free_count)?;
+            versions.retain(|(version, own)| {
+                own.is_some_and(|own| own <= position) || knowledge.unpositioned.contains(*version)
+            });
+            versions.truncate(free_count);
+            free_count -= versions.len();
+            if !versions.is_empty() {
+                listed.0.insert(prefix.to_owned(), versions.into_iter().map(|(version, _)| version).collect());
+            }
+        }
+        Ok(listed)
+    }
 }
 
 impl Trail {
@@ -114,13 +152,14 @@ impl Trail {
         submission: &Submission,
         policy: Option<&KindPolicy>,
         is_payload_shared: bool,
+        listed: &ListedVersions,
     ) -> Result<Self> {
         let reads = submission.reads.groups.iter().flat_map(|(knowledge, reads)| {
             let declared = reads.iter().filter(|read| !Delegation::is_declaration(read));
             declared.map(move |read| (read, matches!(read.selector, Selector::Prefix(_)).then_some(knowledge)))
         });
         let payload = submission.payload.as_ref().filter(|_| is_payload_shared);
-        Self::encode(header, policy, payload, reads.clone().count(), reads)
+        Self::encode(header, policy, payload, reads.clone().count(), reads, listed)
     }
 
     fn encode<'a>(
@@ -128,7 +167,8 @@ impl Trail {
         policy: Option<&KindPolicy>,
         payload: Option<&JsonText>,
         read_count: usize,
-        mut reads: impl Iterator<Item = (&'a Read, Option<&'a Knowledge>)>,
+        reads: impl Iterator<Item = (&'a Read, Option<&'a Knowledge>)>,
+        listed: &ListedVersions,
     ) -> Result<Self> {
         let mut bytes = Vec::with_capacity(TYPICAL_TRAIL_BYTES);
         append_document(&mut bytes, &header)?;
@@ -136,11 +176,18 @@ impl Trail {
             append_document(&mut bytes, &None::<KindPolicy>)?;
         }
         append_document(&mut bytes, &(payload.filter(|text| text.as_str().len() <= MAX_PART_BYTES), read_count))?;
-        let max_bytes = bytes.len() + MAX_READS_BYTES;
-        let mut previous = PreviousRead::default();
-        while let Some((read, knowledge)) = reads.next()
-            && append_within(&mut bytes, &(previous.encode_read(read), knowledge), max_bytes)?
-        {}
+        let (mut previous, mut max_bytes) = (PreviousRead::default(), bytes.len() + MAX_READS_BYTES);
+        let mut listed = BTreeMap::from_iter(listed.0.iter().map(|(prefix, versions)| (&**prefix, &versions[..])));
+        for (read, knowledge) in reads {
+            let versions = knowledge.and_then(|_| listed.remove(read.get_name()));
+            let stored = previous.encode_read(read, versions.unwrap_or_default());
+            if versions.is_some() {
+                max_bytes += postcard::experimental::serialized_size(&stored.versions)?;
+            }
+            if !append_within(&mut bytes, &(stored, knowledge), max_bytes)? {
+                break;
+            }
+        }
         Ok(Self(Box::new(bytes.into())))
     }
 
@@ -154,13 +201,14 @@ impl Trail {
         let ((_, policy, payload, read_count), mut rest) =
             postcard::take_from_bytes::<(TrailHeader<'_>, _, _, _)>(&self.0).ok()?;
         let (mut reads, mut actor) = (Vec::<(Read, _)>::new(), ActorId::default());
+        let mut listed = ListedVersions::default();
         while !rest.is_empty() {
             let (stored, knowledge): (StoredRead<'_>, _);
             ((stored, knowledge), rest) = postcard::take_from_bytes(rest).ok()?;
             let name = reads.last().map_or("", |(read, _)| read.get_name());
-            reads.push((stored.decode(name, &mut actor)?, knowledge));
+            reads.push((stored.decode(name, &mut actor, &mut listed)?, knowledge));
         }
-        Some(TrailContent { policy, payload, read_count, reads })
+        Some(TrailContent { policy, payload, read_count, reads, listed })
     }
 }
 
@@ -181,7 +229,7 @@ impl StoredRead<'_> {
     const FLAGGED: u8 = 4;
     const COVERAGE_SHIFT: u8 = 3;
 
-    fn decode(self, previous_name: &str, actor: &mut ActorId) -> Option<Read> {
+    fn decode(self, previous_name: &str, actor: &mut ActorId, listed: &mut ListedVersions) -> Option<Read> {
         let name = [previous_name.as_bytes().get(..self.shared_length.into())?, self.suffix].concat();
         let (name, has_flag) = (String::from_utf8(name).ok()?, |flag| self.flags & flag != 0);
         let versions = self.versions.iter().map(|&(new_actor, sequence)| {
@@ -189,7 +237,10 @@ impl StoredRead<'_> {
             Version { actor: *actor, sequence }
         });
         let selector = match has_flag(Self::PREFIX) {
-            true => Selector::Prefix(name),
+            true => {
+                listed.0.extend((!self.versions.is_empty()).then(|| (name.clone(), versions.collect())));
+                Selector::Prefix(name)
+            }
             false => Selector::Key { key: name, versions: versions.collect(), is_absent: has_flag(Self::ABSENT) },
         };
         let coverage = *Coverage::ALL.get(usize::from(self.flags >> Self::COVERAGE_SHIFT))?;
@@ -204,14 +255,15 @@ struct PreviousRead<'a> {
 }
 
 impl<'a> PreviousRead<'a> {
-    fn encode_read(&mut self, read: &'a Read) -> StoredRead<'a> {
+    /// `listed` has the versions of a prefix read.
+    fn encode_read(&mut self, read: &'a Read, listed: &[Version]) -> StoredRead<'a> {
         let (name, previous_name) = (read.get_name().as_bytes(), self.name);
         let pairs = name.iter().zip(previous_name).take(u8::MAX.into());
         let shared_length = pairs.take_while(|(left, right)| left == right).count();
         self.name = name;
         let (kind_flag, versions) = match &read.selector {
             Selector::Key { versions, is_absent, .. } => (u8::from(*is_absent) * StoredRead::ABSENT, &versions[..]),
-            Selector::Prefix(_) => (StoredRead::PREFIX, &[][..]),
+            Selector::Prefix(_) => (StoredRead::PREFIX, listed),
         };
         let versions = versions.iter().map(|&Version { actor, sequence }| {
             ((std::mem::replace(&mut self.actor, actor) != actor).then_some(actor), sequence)
@@ -258,7 +310,7 @@ mod tests {
         ];
         let header = TrailHeader { submitted_at_ms: 1, decided_at_ms: None, member: "gisela", spend: None };
         let borrowed = reads.iter().map(|(read, knowledge)| (read, knowledge.as_ref()));
-        let trail = Trail::encode(header, None, None, reads.len(), borrowed).unwrap();
+        let trail = Trail::encode(header, None, None, reads.len(), borrowed, &ListedVersions::default()).unwrap();
         assert_eq!(trail.decode_content().unwrap().reads, reads);
     }
 }

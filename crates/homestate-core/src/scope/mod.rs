@@ -6,13 +6,16 @@
 
 mod actions;
 mod cipher;
+mod deleted_actions;
 mod items;
 mod readable;
 mod records;
 mod request_ids;
 
+pub(crate) use self::deleted_actions::check_refund_id;
 pub use self::request_ids::{RequestIdEntry, RequestTag};
 pub use self::{
+    deleted_actions::DeletedForms,
     items::DecodedItem,
     readable::{Scopes, has_stored_form},
     records::{

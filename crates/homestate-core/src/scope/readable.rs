@@ -1,7 +1,7 @@
 //! The scopes that one reader may read, for what spans scopes: request ids, statuses and messages.
 
 use super::{
-    Scope, ScopeId, ScopeRecord, list_scopes,
+    DeletedForms, Scope, ScopeId, ScopeRecord, list_scopes,
     request_ids::{check_unidentified_commits, find_deleted_id},
 };
 use crate::{
@@ -111,14 +111,17 @@ impl Scopes {
         &self,
         name: &str,
         device: DeviceId,
+        deleted: &DeletedForms,
         mut find_submitter: impl FnMut(&str) -> Result<Option<DeviceId>, E>,
     ) -> Result<String, E> {
-        self.find_action_scope(name)?;
-        if self.0.is_empty() || name.contains(NAME_MARKER) {
+        if deleted.is_empty() {
+            self.find_action_scope(name)?;
+        }
+        if (self.0.is_empty() && deleted.is_empty()) || name.contains(NAME_MARKER) {
             return Ok(name.to_owned());
         }
         let mut others = Vec::new();
-        for form in self.iter_forms(name) {
+        for form in self.iter_forms(name).chain(deleted.iter_forms(name)) {
             match find_submitter(&form)? {
                 Some(submitter) if submitter == device => return Ok(form),
                 submitter => others.extend(submitter.map(|_| form)),
@@ -127,7 +130,8 @@ impl Scopes {
         if let Some((prefix, request_id)) = name.split_once(':').filter(|_| others.is_empty())
             && prefix.parse::<DeviceId>().is_ok()
         {
-            for form in self.iter_forms(request_id).skip(1).map(|form| format!("{prefix}:{form}")) {
+            let forms = self.iter_forms(request_id).skip(1).chain(deleted.iter_forms(request_id));
+            for form in forms.map(|form| format!("{prefix}:{form}")) {
                 others.extend(find_submitter(&form)?.map(|_| form));
             }
         }
@@ -140,7 +144,8 @@ impl Scopes {
 
     /// As [`Self::resolve_request_id`], among the records of `view`.
     pub fn resolve_recorded_id(&self, view: &mut dyn ItemView, name: &str, device: DeviceId) -> Result<String> {
-        self.resolve_request_id(name, device, |form| {
+        let deleted = DeletedForms::load(view, name, device)?;
+        self.resolve_request_id(name, device, &deleted, |form| {
             Self::convert_lookup(resolve_action(view, form, device).map(|(id, _)| id.device))
         })
     }

@@ -111,6 +111,8 @@ declare_system_keys! {
     Relations = "relations", Authority, Household, First;
     /// The `writes_on_success` of a commit whose outcome is open.
     SuccessWrites = "success-writes", Both, Household, First;
+    /// Finds those by key.
+    SuccessIndex = "success-index", Both, Household, First;
     /// The actions that a held action follows.
     Predecessors = "predecessors", Both, Household, First;
     /// The action that took an idempotency key.

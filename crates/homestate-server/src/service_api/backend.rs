@@ -19,7 +19,7 @@ use homestate_storage::HouseholdReader;
 use tokio::time::{Instant, timeout_at};
 use tokio_stream::wrappers::WatchStream;
 
-use super::scopes::resolve_request_id;
+use super::scopes::{get_action_name, resolve_request_id};
 use crate::{
     Node, NodeError,
     admin::{CreateInvite, InviteCreated, issue_invite},
@@ -301,7 +301,8 @@ pub(crate) fn redact_paths(mut error: Error) -> Error {
 
 impl Backend for HouseholdBackend {
     async fn execute(&self, request: Request) -> Result<Response> {
-        self.decode_response(self.execute_request(request).await).await.map_err(redact_paths)
+        let action_name = get_action_name(&request).map(str::to_owned);
+        self.decode_response(self.execute_request(request).await, action_name.as_deref()).await.map_err(redact_paths)
     }
 
     async fn execute_deferred(&self, request: Request) -> Result<(Response, DeferredValues)> {

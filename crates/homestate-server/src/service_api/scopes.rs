@@ -17,6 +17,17 @@ pub(super) fn resolve_request_id(view: &mut dyn ItemView, name: &str, device: De
     Ok(Scopes::load(view)?.resolve_recorded_id(view, name, device)?)
 }
 
+/// Returns the caller's name of the earlier action whose status answers `request`.
+pub(super) fn get_action_name(request: &Request) -> Option<&str> {
+    match request {
+        Request::GetActionStatus(request) => Some(&request.request_id),
+        Request::CancelAction(request) => Some(&request.request_id),
+        Request::ReportOutcome(request) => Some(&request.request_id),
+        Request::RefundAction(request) => Some(&request.request_id),
+        _ => None,
+    }
+}
+
 fn list_statuses(response: &mut Response) -> &mut [ActionStatus] {
     match response {
         Response::SubmitAction(status)
@@ -64,12 +75,11 @@ impl HouseholdBackend {
         self.read_view(|view| Ok(Scopes::encode_action(view, action, self.principal.device, |_| false)?)).await
     }
 
-    /// Replaces `name` with its stored form. Returns the action's scope and its stored request id.
-    async fn resolve_action(&self, name: &mut String) -> Result<(Scope, String)> {
+    /// Replaces `name` with its stored form. Returns the readable scopes.
+    async fn resolve_action(&self, name: &mut String) -> Result<Scopes> {
         self.read_view(|view| {
             *name = resolve_request_id(view, name, self.principal.device)?;
-            let (scope, stored_id) = Scopes::load(view)?.find_action_scope(name)?;
-            Ok((scope, stored_id.to_owned()))
+            Ok(Scopes::load(view)?)
         })
         .await
     }
@@ -92,19 +102,24 @@ impl HouseholdBackend {
             }
             Request::CancelAction(cancel) => _ = self.resolve_action(&mut cancel.request_id).await?,
             Request::ReportOutcome(outcome) => {
-                let (scope, stored_id) = self.resolve_action(&mut outcome.request_id).await?;
-                outcome.report = scope.encode_report(&stored_id, outcome.report.clone())?;
+                let scopes = self.resolve_action(&mut outcome.request_id).await?;
+                outcome.report = scopes.encode_report(&outcome.request_id, outcome.report.clone())?;
             }
             Request::RefundAction(refund) => {
-                let (scope, _) = self.resolve_action(&mut refund.request_id).await?;
-                refund.refund_id = scope.encode_name("refund_id", &refund.refund_id)?;
+                let scopes = self.resolve_action(&mut refund.request_id).await?;
+                refund.refund_id = scopes.encode_refund_id(&refund.request_id, &refund.refund_id)?;
             }
             _ => {}
         }
         Ok(request)
     }
 
-    pub(super) async fn decode_response(&self, mut result: Result<Response>) -> Result<Response> {
+    /// `action_name` is from [`get_action_name`].
+    pub(super) async fn decode_response(
+        &self,
+        mut result: Result<Response>,
+        action_name: Option<&str>,
+    ) -> Result<Response> {
         if let Err(error) = &mut result
             && error.unread_key.is_some()
         {
@@ -119,7 +134,10 @@ impl HouseholdBackend {
         if list_statuses(&mut response).iter().any(ActionStatus::has_stored_form) {
             let scopes = self.load_scopes().await?;
             for status in list_statuses(&mut response) {
-                *status = scopes.require_status(status.clone())?;
+                *status = match action_name {
+                    Some(name) => scopes.decode_named_status(status.clone(), name)?,
+                    None => scopes.require_status(status.clone())?,
+                };
             }
             if let Response::SubmitGroup(group) = &mut response {
                 group.group_id = scopes.decode_name(&group.group_id).unwrap_or_default();

@@ -128,6 +128,10 @@ impl Client<'_> {
             actions = group.into_actions()?;
         } else {
             for (index, action) in actions.iter_mut().enumerate() {
+                // No client reports an action without an executor, so its dependents would await these writes until they expire.
+                if action.executor == Executor::None && index + 1 < ids.len() {
+                    action.writes_on_success.clear();
+                }
                 for &dependency in &ids[..index] {
                     self.history.record(Operation::DependsOn { action: ids[index], dependency });
                     action.depends_on.push(dependency.to_string());

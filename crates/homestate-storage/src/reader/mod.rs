@@ -261,6 +261,19 @@ impl ItemView for HouseholdReader<'_> {
         self.read(|log| Ok(log.list_items(prefix, after_key, limit, usize::MAX)?.0))
     }
 
+    fn list_version_ids(
+        &mut self,
+        prefix: &str,
+        limit: usize,
+    ) -> homestate_core::Result<Vec<(Version, Option<Position>)>> {
+        let items = self.read(|log| log.list_versions(prefix, None, limit, usize::MAX))?;
+        Ok(items
+            .iter()
+            .flat_map(|(_, versions)| versions)
+            .map(|stored| (stored.version, Some(stored.position)))
+            .collect())
+    }
+
     fn fetch_items(
         &mut self,
         prefix: &str,

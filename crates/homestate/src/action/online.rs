@@ -173,7 +173,7 @@ impl Device {
     /// Returns once the action is decided and this replica shows its writes. It does not connect.
     /// [`crate::Store::subscribe_actions`] reports the decision without waiting for the download.
     pub async fn wait_for_decision(&self, request_id: &str) -> Result<ActionStatus> {
-        self.decode_status(self.wait_for_stored_decision(request_id).await)
+        self.decode_named_status(self.wait_for_stored_decision(request_id).await, request_id)
     }
 
     async fn wait_for_stored_decision(&self, request_id: &str) -> Result<ActionStatus> {
@@ -376,8 +376,7 @@ impl Device {
         time_limit: Duration,
     ) -> Result<ActionStatus> {
         let name = request_id.to_owned();
-        let (request_id, report) =
-            query_actions(&self.context, move |store| store.encode_report(&name, report)).await?;
+        let (saved_id, report) = query_actions(&self.context, move |store| store.encode_report(&name, report)).await?;
         let (started_at, report) = (Instant::now(), Arc::new(report));
         // The caller has not seen what the sync delivers, so the report's writes must not supersede that.
         let (device, reader, unprepared) = (self.clone(), caller.clone(), report.clone());
@@ -387,8 +386,9 @@ impl Device {
         };
         let _connection = self.hold_connection();
         let _ = self.sync_without_effects(time_limit / 2).await;
-        let (device, saved_id) = (self.clone(), request_id.clone());
-        self.decode_status(run_blocking(move || device.save_report(caller, &saved_id, &report, prepared)).await)?;
+        let (device, request_id) = (self.clone(), request_id.to_owned());
+        let saved = run_blocking(move || device.save_report(caller, &saved_id, &report, prepared)).await;
+        saved.map_err(|error| self.decode_error(error))?;
         if let Err(error) = self.sync_without_effects(time_limit.saturating_sub(started_at.elapsed())).await {
             tracing::warn!("the change is saved on this device and has not reached the cloud: {error}");
         }
@@ -400,8 +400,8 @@ impl Device {
     pub async fn refund_action(&self, request_id: &str, refund_id: &str, amount: u64) -> Result<ActionStatus> {
         let name = request_id.to_owned();
         let name = query_actions(&self.context, move |store| store.resolve_request_id(&name)).await?;
-        let refund_id = self.load_scopes()?.find_action_scope(&name)?.0.encode_name("refund_id", refund_id)?;
-        self.decode_status(self.send_refund(&name, &refund_id, amount).await)
+        let refund_id = self.load_scopes()?.encode_refund_id(&name, refund_id)?;
+        self.decode_named_status(self.send_refund(&name, &refund_id, amount).await, request_id)
     }
 
     async fn send_refund(&self, request_id: &str, refund_id: &str, amount: u64) -> Result<ActionStatus> {

@@ -29,7 +29,7 @@ impl Store {
             let request_id = resolve_name(step, entries, request_id)?;
             read_status(step, entries, &request_id)
         });
-        self.decode_status(status)
+        self.decode_named_status(status, request_id)
     }
 
     /// Returns the stored form of the name of an action of any readable scope.
@@ -103,8 +103,8 @@ impl Store {
         request_id: &str,
         report: Report,
     ) -> Result<ActionStatus> {
-        let (request_id, report) = self.encode_report(request_id, report)?;
-        self.decode_status(self.save_report(caller, &request_id, &report, None))
+        let (stored_name, report) = self.encode_report(request_id, report)?;
+        self.decode_named_status(self.save_report(caller, &stored_name, &report, None), request_id)
     }
 
     /// Fixes what the writes of `report` supersede, for a later [`Self::save_report`]. They also supersede what the returned
@@ -305,7 +305,8 @@ pub(super) fn find_entry(entries: &[Entry], request_id: &str) -> Option<usize> {
 /// Returns the stored form of `name`, without the device if it names this device's action.
 pub(super) fn resolve_name(step: &mut Step<'_, '_>, entries: &[Entry], name: &str) -> Result<String> {
     let (scopes, device) = (Scopes::load(step.transaction)?, step.principal.device);
-    let stored = scopes.resolve_request_id(name, device, |form| {
+    let deleted = homestate_core::scope::DeletedForms::load(step.transaction, name, device)?;
+    let stored = scopes.resolve_request_id(name, device, &deleted, |form| {
         match strip_own_device(step, entries, form).and_then(|request_id| read_status(step, entries, request_id)) {
             Ok(status) => Ok(Some(status.device)),
             Err(Error::Core(error)) => Ok(Scopes::convert_lookup(Err(error))?),

@@ -32,8 +32,7 @@ impl Store {
     /// Returns the stored forms of the action's name and of its report.
     pub fn encode_report(&self, request_id: &str, report: Report) -> Result<(String, Report)> {
         let name = self.resolve_request_id(request_id)?;
-        let (scope, stored_id) = self.load_scopes()?.find_action_scope(&name)?;
-        let report = scope.encode_report(stored_id, report)?;
+        let report = self.load_scopes()?.encode_report(&name, report)?;
         Ok((name, report))
     }
 
@@ -41,6 +40,14 @@ impl Store {
     pub(crate) fn decode_status(&self, result: Result<ActionStatus>) -> Result<ActionStatus> {
         match result.map_err(|error| self.decode_error(error))? {
             status if status.has_stored_form() => Ok(self.load_scopes()?.require_status(status)?),
+            status => Ok(status),
+        }
+    }
+
+    /// As [`Self::decode_status`], for the action that the caller has named `name`. Its scope may be deleted.
+    pub(crate) fn decode_named_status(&self, result: Result<ActionStatus>, name: &str) -> Result<ActionStatus> {
+        match result.map_err(|error| self.decode_error(error))? {
+            status if status.has_stored_form() => Ok(self.load_scopes()?.decode_named_status(status, name)?),
             status => Ok(status),
         }
     }

@@ -221,3 +221,54 @@ fn listing_is_newest_first_in_pages_and_filters() {
     assert_eq!(page, store.list_actions().unwrap()[3..4]);
     assert!(store.query_actions(&ActionQuery { page: Some("z".into()), ..all() }).is_err());
 }
+
+#[test]
+fn audit_names_the_versions_of_a_prefix_read_after_their_replacement() {
+    for path in ["gated", "local", "held", "group", "service"] {
+        let mut world = World::create();
+        let store = world.get_store(LAPTOP);
+        let expected = Vec::from_iter(["rule/1", "rule/2", "rule/3"].map(|key| store.put(key, "first").unwrap()));
+        world.sync_all();
+        let build_action = |request_id: &str, key: &str| Action {
+            reads: vec![world.get_store(LAPTOP).list("rule/").unwrap().token],
+            writes: crate::sequences::build_writes(key, "second"),
+            fresh_from: Vec::from_iter((path == "held").then_some(get_device_id(PHONE))),
+            ..Action::new(request_id, if path == "local" { "timer" } else { "book" })
+        };
+        let action = build_action("order", "rule/1");
+        match path {
+            "group" => {
+                let actions = vec![build_action("first", "rule/2"), action];
+                let group = homestate::action::ActionGroup { group_id: "trip".into(), actions };
+                world.get_store(LAPTOP).submit_group(group).unwrap();
+            }
+            "service" => drop(world.send_request(Request::SubmitAction(action)).unwrap()),
+            _ => drop(world.submit(LAPTOP, action)),
+        }
+        (0..2).for_each(|_| world.sync_all());
+        assert_committed(&world.get_status(PHONE, "order"));
+        world.get_store(LAPTOP).put("rule/2", "third").unwrap();
+        world.get_store(LAPTOP).delete("rule/3").unwrap();
+        world.sync_all();
+        for index in [LAPTOP, PHONE] {
+            assert_eq!(audit(&world, index, "order").reads[0].versions, expected, "{path}");
+        }
+    }
+}
+
+#[test]
+fn versions_of_prefix_reads_are_bounded_and_displace_no_read() {
+    let mut world = World::create();
+    let keys = Vec::from_iter((0..150).map(|index| format!("rule/{index:03}")));
+    for (index, key) in keys.iter().enumerate() {
+        world.get_store(index % 2).put(key, "text").unwrap();
+    }
+    (0..2).for_each(|_| world.sync_all());
+    let store = world.get_store(LAPTOP);
+    let reads = vec![store.list("rule/").unwrap().token, store.get("wish").unwrap().token];
+    world.submit_and_sync(LAPTOP, Action { reads, ..Action::new("order", "book") });
+    keys.iter().for_each(|key| _ = world.get_store(LAPTOP).put(key, "other").unwrap());
+    let audit = audit(&world, LAPTOP, "order");
+    let version_count: usize = audit.reads.iter().map(|read| read.versions.len()).sum();
+    assert_eq!((audit.reads.len(), version_count), (2, 100));
+}

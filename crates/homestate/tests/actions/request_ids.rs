@@ -187,3 +187,48 @@ fn action_that_may_repeat_one_of_a_private_scope_that_an_earlier_release_deleted
         assert_committed(&world.submit_and_sync(LAPTOP, action));
     }
 }
+
+#[test]
+fn action_of_a_deleted_scope_has_a_status_and_takes_a_report() {
+    use homestate::action::{Executor, Outcome, Report};
+    for (members, reporter) in [(PRIVATE_AUDIENCE, LAPTOP), (&["cloud"], LAPTOP), (&["cloud"], PHONE)] {
+        let mut world = World::create_with_shares([0; 3]);
+        create_scope(&mut world, members);
+        world.effect_outcome = Some(Outcome::Unknown);
+        let action = Action { scope: Some("gifts".into()), executor: Executor::Device, ..build_booking("scarf", 30) };
+        assert_committed(&world.submit_and_sync(LAPTOP, action));
+        assert_committed(&world.submit_and_sync(WATCH, build_booking("scarf", 5)));
+        create_scope(&mut world, members);
+        let name = if reporter == LAPTOP { "scarf".into() } else { format!("{}:scarf", get_device_id(LAPTOP)) };
+        let status = world.get_status(reporter, &name);
+        let expected = ("scarf", get_device_id(LAPTOP), Some(Outcome::Unknown));
+        assert_eq!((&*status.request_id, status.device, status.outcome), expected);
+
+        let store = world.get_store(reporter);
+        let report = Report { writes: crate::sequences::build_writes("gift", "lost"), ..Outcome::Failed.into() };
+        assert!(store.report_outcome(&name, report).unwrap_err().to_string().contains("scope is deleted"));
+        assert_eq!(store.report_outcome(&name, Outcome::Failed.into()).unwrap().outcome, Some(Outcome::Failed));
+        world.sync_all();
+        assert_eq!((world.get_budget().spent, world.get_status(WATCH, "scarf").outcome), (5, None));
+    }
+}
+
+#[test]
+fn refund_in_a_deleted_scope_applies_once_even_if_it_preceded_the_deletion() {
+    for members in [PRIVATE_AUDIENCE, &["cloud"]] {
+        let mut world = World::create_with_shares([0; 3]);
+        create_scope(&mut world, members);
+        submit_as_service(&mut world, Action { scope: Some("gifts".into()), ..build_booking("scarf", 30) }).unwrap();
+        let refund = |world: &mut World, refund_id: &str, amount: u64| {
+            let scopes = scope::Scopes::load(&mut world.log)?;
+            let request_id = scopes.resolve_recorded_id(&mut world.log, "scarf", DeviceId::CLOUD)?;
+            let refund_id = scopes.encode_refund_id(&request_id, refund_id)?;
+            world.send_request(contract::Request::Refund { request_id, refund_id, amount })
+        };
+        refund(&mut world, "first", 10).unwrap();
+        create_scope(&mut world, members);
+        assert_eq!(refund(&mut world, "first", 10).is_err(), members == PRIVATE_AUDIENCE);
+        (0..2).for_each(|_| drop(refund(&mut world, "second", 5).unwrap()));
+        assert_eq!(world.get_budget().spent, 15);
+    }
+}

@@ -444,3 +444,37 @@ fn dependent_waits_for_the_report_of_a_dependency_with_success_writes_and_no_exe
         }
     }
 }
+
+#[test]
+fn successive_success_writes_do_not_conflict_beside_many_failed_or_unreported_actions() {
+    for (is_service, is_reported, is_same_key) in
+        [true, false].into_iter().flat_map(|flag| [(flag, true, false), (flag, true, true), (flag, false, false)])
+    {
+        let mut world = World::create();
+        let submit = |world: &mut World, request_id: &str, key: &str| {
+            let action = Action { writes_on_success: build_writes(key, request_id), ..Action::new(request_id, "book") };
+            match is_service {
+                true => drop(world.send_request(Request::SubmitAction(action)).unwrap()),
+                false => assert_committed(&world.submit_and_sync(LAPTOP, action)),
+            }
+        };
+        let report = |world: &mut World, request_id: &str, outcome: Outcome| {
+            let (request_id, report) = (request_id.to_owned(), outcome.into());
+            world.send_request(Request::Report { request_id, report, on_unread: Default::default() }).unwrap();
+        };
+        submit(&mut world, "seat-1", "seat");
+        for request_id in (0..70).map(|index| format!("book-{index}")) {
+            submit(&mut world, &request_id, if is_same_key { "seat" } else { &request_id });
+            if is_reported {
+                report(&mut world, &request_id, Outcome::Failed);
+            }
+        }
+        world.sync(LAPTOP);
+        submit(&mut world, "seat-2", "seat");
+        ["seat-1", "seat-2"].into_iter().for_each(|request_id| report(&mut world, request_id, Outcome::Succeeded));
+        world.sync(PHONE);
+        assert_eq!(get_values(&world, PHONE, "seat"), ["seat-2"], "{is_service} {is_reported} {is_same_key}");
+        let index_items = world.log.list_items("\0success-index/", None, usize::MAX).unwrap();
+        assert_eq!(index_items.len(), if is_reported { 0 } else { 70 });
+    }
+}

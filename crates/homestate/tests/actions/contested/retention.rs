@@ -201,3 +201,48 @@ fn watch_that_ends_before_a_restored_store_has_synchronized_again_does_not_count
     pass_days(&mut world, 1, &[LAPTOP]);
     assert_eq!(Submitter::Local.count_watches(&mut world), 0);
 }
+
+#[test]
+fn late_write_of_a_copied_store_contests_a_commit_whose_watch_has_ended() {
+    for (submitter, is_copy_late) in Submitter::ALL.into_iter().flat_map(|value| [(value, false), (value, true)]) {
+        let mut world = World::create();
+        let copy = world.copy_device(PHONE);
+        let (late, active) = if is_copy_late { (copy, PHONE) } else { (PHONE, copy) };
+        submitter.commit(&mut world, "seen", "rule/");
+        if !is_copy_late {
+            [active, late].into_iter().for_each(|index| world.sync(index));
+        }
+        world.get_store(late).put("rule/flights", "no red-eye").unwrap();
+        submitter.commit(&mut world, "trip", "rule/");
+        submitter.commit(&mut world, "other", "other/");
+        pass_days(&mut world, 12, &[LAPTOP, active, WATCH]);
+        assert_eq!(Submitter::Gated.count_watches(&mut world), 0);
+        world.sync(late);
+        let cause = if submitter == Submitter::Local { Some(ContestedCause::Unverifiable) } else { WRITE };
+        let expected = [cause.filter(|_| is_copy_late), cause, None];
+        assert_eq!(list_causes(&mut world, ["seen", "trip", "other"]), expected, "{submitter:?} {is_copy_late}");
+    }
+}
+
+#[test]
+fn late_write_contests_many_commits_in_small_rounds_and_one_whose_audit_omits_the_read() {
+    for original in [LAPTOP, PHONE] {
+        let mut world = World::create();
+        let copy = world.copy_device(original);
+        let active = [LAPTOP, PHONE, WATCH].map(|index| if index == original { copy } else { index });
+        (0..2).for_each(|_| world.sync(copy));
+        world.get_store(original).put("rule/flights", "no red-eye").unwrap();
+        for index in 0..100 {
+            let other_keys = (0..if index == 0 { 200 } else { 0 }).map(|index| format!("{index}/unrelated"));
+            let keys = other_keys.chain(["rule/flights".into()]);
+            let reads = keys.map(|key| world.get_store(active[0]).get(&key).unwrap().token).collect();
+            world.submit_and_sync(active[0], Action { reads, ..Action::new(index.to_string(), "book") });
+        }
+        pass_days(&mut world, 12, &active);
+        world.authority.set_max_round_bytes(1);
+        [original, active[0]].into_iter().for_each(|index| world.sync(index));
+        for request_id in (0..100).map(|index| index.to_string()) {
+            assert!(world.get_status(active[0], &request_id).contested, "{original} {request_id}");
+        }
+    }
+}

@@ -19,7 +19,7 @@ use homestate_core::{
     replaced_values::restore_withheld_values,
     restore::{
         OverwrittenWrites, SkippedWrites, find_copies, find_late_copies, find_originals_of_replaced_copies,
-        find_replaced_originals, get_copy_version, may_be_copy_version,
+        find_replaced_originals, find_substitute_copy, get_copy_version, may_be_copy_version, may_have_copies,
     },
     scope::{ScopeId, get_scope},
     sync::get_seen,
@@ -224,6 +224,7 @@ pub(super) fn ingest_batch(
     let has_overwrites = system_keys.iter().any(|key| key.starts_with(contract::OVERWRITES_PREFIX));
     let overwrites = has_overwrites.then(|| UploadedOverwrites::read(&batch, rules, &candidates)).transpose()?;
     obsolete_writes.append(&mut find_copies(overlay, &batch)?);
+    obsolete_writes.extend(substitute_copies(overlay, &batch, &skipped, &mut candidates)?);
     let batch_with_copy_links = supersedes_copy.then(|| batch.clone());
     if !append_with_markers(overlay, batch, &candidates, copied_versions)? {
         return Ok(None);
@@ -264,6 +265,30 @@ pub(super) fn ingest_batch(
     system_keys.sort_unstable();
     system_keys.dedup();
     Ok(Some(system_keys))
+}
+
+/// Makes each unauthorized candidate name the copies that stand for the writes which it supersedes, so that their values get
+/// markers. Returns those copies, each with its key.
+fn substitute_copies(
+    overlay: &mut Overlay<'_>,
+    batch: &Batch,
+    skipped: &SkippedWrites,
+    candidates: &mut [Candidate],
+) -> Result<Vec<(String, Version)>> {
+    let mut copies = Vec::new();
+    if !candidates.iter().any(|candidate| candidate.is_unauthorized) || !may_have_copies(overlay, batch, skipped)? {
+        return Ok(copies);
+    }
+    let batch_versions = batch.iter_entries().map(|entry| entry.header.version).collect();
+    for Candidate { key, supersedes, .. } in candidates.iter_mut().filter(|candidate| candidate.is_unauthorized) {
+        for version in supersedes {
+            if let Some(copy) = find_substitute_copy(overlay, &batch_versions, key, *version)? {
+                *version = copy;
+                copies.push((key.clone(), copy));
+            }
+        }
+    }
+    Ok(copies)
 }
 
 /// A write that supersedes a skipped one also supersedes its copy, whichever arrives first. `overwritten` has each such

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
 use serde::{Deserialize, Serialize};
 
-use super::{SkippedWrites, may_be_copy_version};
+use super::{SkippedWrites, get_copy_version, may_be_copy_version};
 use crate::{
     ActorId, DeviceId, Result, Version,
     batch::{Batch, Operation},
@@ -133,6 +133,29 @@ pub fn find_originals_of_replaced_copies(
         }
     }
     Ok(originals)
+}
+
+/// Returns the copy that stands for the write `original` of `key`, if `view` shows it or `batch_versions` has it, and neither has
+/// the original.
+pub fn find_substitute_copy(
+    view: &mut dyn ItemView,
+    batch_versions: &BTreeSet<Version>,
+    key: &str,
+    original: Version,
+) -> Result<Option<Version>> {
+    let live_versions = view.get_versions(key)?.get_version_ids();
+    let is_present = |version: &Version| live_versions.contains(version) || batch_versions.contains(version);
+    if is_present(&original) {
+        return Ok(None);
+    }
+    Ok(list_copies(view, original)?.into_iter().chain([get_copy_version(original)]).find(is_present))
+}
+
+/// Reports whether `batch` or `view` may have a copy of any write.
+pub fn may_have_copies(view: &mut dyn ItemView, batch: &Batch, skipped: &SkippedWrites) -> Result<bool> {
+    Ok(!skipped.is_empty()
+        || batch.versions.iter_last_versions().any(may_be_copy_version)
+        || view.may_have_items(COPIED_PREFIX)?)
 }
 
 /// Returns the copies of the writes that `batch` has or supersedes, and that `view` has not seen. Each has its key.

@@ -30,7 +30,7 @@ pub use self::{
     archive::{ArchiveProgress, DEFAULT_STORE_IDLE_TIMEOUT_MS},
     copied::{
         CopyOriginals, find_copies, find_late_copies, find_originals_of_replaced_copies, find_replaced_originals,
-        record_copy,
+        find_substitute_copy, may_have_copies, record_copy,
     },
     incomplete::{list_incomplete_reports, record_incomplete_report},
     last_change::LastChange,

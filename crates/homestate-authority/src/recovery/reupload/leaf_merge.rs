@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use homestate_core::{
-    ActorId, DeviceId, Error, Principal, Result, Version,
+    ActorId, DeviceId, Error, Position, Principal, Result, Version,
     batch::{Batch, BatchBuilder, Operation, WriteHeader},
     contract::{self, Policy},
     erasure::{self, ErasedWrites},
@@ -15,8 +15,8 @@ use homestate_core::{
     knowledge::VersionVector,
     membership,
     restore::{
-        SkippedWrites, StagedWritesRequest, get_copy_version, has_predecessors, is_reported_record, list_leaf_blockers,
-        may_be_copy_version, record_copy,
+        SkippedWrites, StagedWritesRequest, SupersededWrites, get_copy_version, has_predecessors, is_reported_record,
+        list_leaf_blockers, may_be_copy_version, record_copy,
     },
     sync::get_seen,
     system::{self, is_system_key},
@@ -36,14 +36,17 @@ use crate::{
 /// Each visits every staged batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Pass {
+    /// The leaf's writes that had a position on some leaf.
     OwnWrites,
     /// Other devices' writes that the lost log had accepted. They would pass the earlier writes in their authors' reports, so
     /// they follow all of those.
     ReceivedWrites,
-    /// Other devices' writes that had no position.
-    RelayedWrites,
     /// The cloud's writes that supersede nothing. Each may be a marker that the earlier passes have added again.
     PossibleMarkers,
+    /// A damaged leaf's other writes, whose order is unknown.
+    SalvagedWrites,
+    /// The writes that had no position, in the leaf's order. A rule may forbid one, so it follows each value that it supersedes.
+    PendingWrites,
     /// Those of [`is_reported_record`]. An erasure would flag the values that followed it, so it follows all values.
     Records,
     /// The log takes no write as superseded that arrives after its successor, or whose direct successor is lost.
@@ -51,11 +54,12 @@ enum Pass {
 }
 
 impl Pass {
-    const ALL: [Self; 6] = [
+    const ALL: [Self; 7] = [
         Self::OwnWrites,
         Self::ReceivedWrites,
-        Self::RelayedWrites,
         Self::PossibleMarkers,
+        Self::SalvagedWrites,
+        Self::PendingWrites,
         Self::Records,
         Self::Retirements,
     ];
@@ -124,18 +128,13 @@ impl DecodedReport {
             && (self.was_positioned(version) || author == self.staged.principal.device)
     }
 
-    fn find_pass(&self, header: &WriteHeader<'_>) -> Pass {
-        if header.device == self.staged.principal.device {
-            Pass::OwnWrites
-        } else if !self.was_positioned(header.version) {
-            Pass::RelayedWrites
-        } else if is_reported_record(header.key) {
-            Pass::Records
-        } else if header.device == DeviceId::CLOUD && header.supersedes.is_empty() && !is_system_key(header.key) {
-            Pass::PossibleMarkers
-        } else {
-            Pass::ReceivedWrites
-        }
+    /// Reports whether the leaf has seen the write `version` of `key` at `position` superseded, and has since dropped its actor.
+    pub fn has_forgotten(&self, key: &str, version: Version, position: Option<Position>) -> bool {
+        let SupersededWrites { fork, prefixes, .. } = &self.staged.superseded;
+        self.staged.extent.is_some()
+            && position.is_some_and(|position| position <= *fork)
+            && prefixes.covers(key)
+            && !self.was_positioned(version)
     }
 }
 
@@ -188,6 +187,24 @@ impl LeafMerge {
         }))
     }
 
+    fn find_pass(&self, report: &DecodedReport, header: &WriteHeader<'_>) -> Pass {
+        if header.device == report.staged.principal.device {
+            match report.staged.extent {
+                _ if self.reports.iter().any(|other| other.was_positioned(header.version)) => Pass::OwnWrites,
+                Some(_) => Pass::PendingWrites,
+                None => Pass::SalvagedWrites,
+            }
+        } else if !report.was_positioned(header.version) {
+            Pass::PendingWrites
+        } else if is_reported_record(header.key) {
+            Pass::Records
+        } else if header.device == DeviceId::CLOUD && header.supersedes.is_empty() && !is_system_key(header.key) {
+            Pass::PossibleMarkers
+        } else {
+            Pass::ReceivedWrites
+        }
+    }
+
     /// Lists the writes that a leaf has dropped as skipped, because its later ones pass them. Another store may have them.
     fn list_dropped_writes(&self, overlay: &mut Overlay<'_>) -> Result<()> {
         let extents =
@@ -219,7 +236,7 @@ impl LeafMerge {
         if is_replaced(version) || erasures.has_erased(header) {
             return Ok(true);
         }
-        if report.find_pass(header) != Pass::PossibleMarkers {
+        if self.find_pass(report, header) != Pass::PossibleMarkers {
             return Ok(false);
         }
         let mut markers = overlay.get_versions(key)?.versions;
@@ -252,7 +269,8 @@ impl LeafMerge {
     ) -> Result<Option<(Batch, Vec<Version>)>> {
         let report = &self.reports[report_index];
         let is_selected = |header: &WriteHeader<'_>| {
-            report.find_pass(header) == pass && self.limit.as_ref().is_none_or(|limit| limit.contains(header.version))
+            self.find_pass(report, header) == pass
+                && self.limit.as_ref().is_none_or(|limit| limit.contains(header.version))
         };
         if !batch.iter_entries().any(|entry| is_selected(&entry.header)) {
             return Ok(None);
@@ -264,7 +282,7 @@ impl LeafMerge {
         batch.visit_writes(|entry, value| {
             let header @ WriteHeader { version, key, .. } = &entry.header;
             if !is_selected(header)
-                || (!matches!(pass, Pass::OwnWrites | Pass::RelayedWrites)
+                || (matches!(pass, Pass::ReceivedWrites | Pass::PossibleMarkers | Pass::Records)
                     && self.is_obsolete(overlay, report, &erasures, (header, value), &mut substitute_markers)?)
             {
                 return Ok(());
@@ -280,7 +298,7 @@ impl LeafMerge {
                     seen.insert(copy.version);
                     selected.push(&copy, value);
                 }
-            } else if pass == Pass::OwnWrites
+            } else if header.device == report.staged.principal.device
                 || has_predecessors(overlay, &seen, header)?
                 || (self.limit.is_none() && may_be_copy_version(*version))
             {
@@ -288,7 +306,7 @@ impl LeafMerge {
                 selected.push(header, value);
             } else if self.limit.is_some()
                 || report.staged.extent.is_none()
-                || header.operation == Operation::Retire
+                || (header.operation == Operation::Retire && header.supersedes.is_empty())
                 || (is_system_key(key) && pass != Pass::Records)
             {
                 // It is left to its author, or to the merge that takes all.
@@ -387,7 +405,7 @@ impl Evaluator<'_> {
                 merge.select_writes(&mut self.overlay, pass, index, &batch)?
             {
                 let positioned = match pass {
-                    Pass::RelayedWrites => None,
+                    Pass::PendingWrites => None,
                     _ => merge.reports[index].collect_positioned_versions(&mut self.overlay)?,
                 };
                 if !self.append_staged_writes(&principal, pass, batch, positioned)? {

@@ -7,7 +7,7 @@ use homestate_core::{
     DeviceId, Position, Result, Version,
     erasure::ErasedWrites,
     item::LiveVersion,
-    restore::{CopyOriginals, OverwrittenWrites},
+    restore::{CopyOriginals, OverwrittenWrites, may_be_copy_version},
     system::{self, is_system_key},
     view::ItemView,
 };
@@ -48,8 +48,18 @@ impl LeafScan {
         self.originals.iter_aliases(version).any(|alias| self.erased_writes.contains(key, alias, position))
     }
 
-    fn is_superseded(&self, reports: &[DecodedReport], key: &str, version: Version) -> bool {
+    fn is_superseded(
+        &self,
+        reports: &[DecodedReport],
+        key: &str,
+        version: Version,
+        position: Option<Position>,
+    ) -> bool {
+        // A leaf may show a write under its other version.
+        let has_alias =
+            || may_be_copy_version(version) || self.originals.iter_pairs().any(|(_, original)| original == version);
         self.originals.iter_aliases(version).any(|alias| reports.iter().any(|report| report.has_replaced(key, alias)))
+            || (reports.iter().any(|report| report.has_forgotten(key, version, position)) && !has_alias())
     }
 
     /// Fills an empty round with the retirements for the next part of the log. The `substitute_markers` stand for a report's.
@@ -64,7 +74,8 @@ impl LeafScan {
             let (key, version) = (entry.header.key, entry.header.version);
             if self.live_positions.contains(position)
                 && !is_system_key(key)
-                && (self.is_superseded(reports, key, version) || self.is_erased(key, version, Some(position)))
+                && (self.is_superseded(reports, key, version, Some(position))
+                    || self.is_erased(key, version, Some(position)))
             {
                 keys.insert(key);
             }
@@ -83,7 +94,7 @@ impl LeafScan {
             let (erased, others): (Vec<_>, Vec<_>) =
                 item.versions.into_iter().partition(|live| is_erased(live) || markers.contains(&live.version));
             let (mut superseded, kept): (Vec<_>, Vec<_>) =
-                others.into_iter().partition(|live| self.is_superseded(reports, key, live.version));
+                others.into_iter().partition(|live| self.is_superseded(reports, key, live.version, live.position));
             // Without a successor the item was deleted, and its tombstone purged. A concurrent put must conflict with that.
             let was_erased = |live: &LiveVersion| self.erased_writes.has_erasure_after(key, live.timestamp_ms);
             if !kept.iter().any(is_shown_by_leaf) && !superseded.iter().all(was_erased) {

@@ -430,3 +430,73 @@ fn leaf_returns_a_held_action_that_it_cannot_send_again() {
         assert_committed(&world.get_status(WATCH, "trip"));
     }
 }
+
+#[test]
+fn leaf_returns_the_value_that_a_forbidden_unsent_write_hides() {
+    for (origin, case) in ["service", "overwrite", "laptop", "unsent"]
+        .into_iter()
+        .flat_map(|origin| (0..8).map(move |case| (origin, case)))
+    {
+        let [is_relayed, lacks_predecessor, is_overwritten] = [1, 2, 4].map(|bit| case & bit != 0);
+        let mut world = create_unheld_world();
+        if origin == "overwrite" {
+            world.put_from_cloud("rule/seat", "archived");
+        }
+        world.sync_all();
+        let backup = world.log.clone();
+        if lacks_predecessor {
+            world.put_from_cloud("note/a", "outside the subscription");
+            [LAPTOP, PHONE].into_iter().for_each(|index| _ = put(&world, index, "note/b", "outside the subscription"));
+            world.sync_all();
+        }
+        match origin {
+            "laptop" | "unsent" => _ = put(&world, LAPTOP, "rule/seat", "confirmed"),
+            _ => replace_from_cloud(&mut world, "rule/seat", Some("confirmed")),
+        }
+        match origin {
+            "unsent" => [PHONE, WATCH].into_iter().for_each(|index| world.sync_peers(LAPTOP, index)),
+            _ => world.sync_all(),
+        }
+        let values = &["draft", "forbidden"][usize::from(!is_overwritten)..];
+        values.iter().for_each(|value| _ = put(&world, if is_relayed { PHONE } else { WATCH }, "rule/seat", value));
+        if is_relayed {
+            world.sync_peers(PHONE, WATCH);
+        }
+        assert_eq!(read_values(&world, WATCH, "rule/seat"), ["forbidden"]);
+        restore_backup(&mut world, backup);
+        world.change_membership(membership::Request::RemoveDevice { device: get_device_id(PHONE) });
+        if !is_relayed {
+            let policy = serde_json::from_str(r#"{"writers": {"rule/": {"roles": ["owner"]}}}"#).unwrap();
+            world.send_request(core::contract::Request::SetPolicy(policy)).unwrap();
+        }
+        world.send_as_operator(OVERRIDE).unwrap();
+        for indexes in [[WATCH, WATCH], [LAPTOP, WATCH]] {
+            run_sessions(&mut world, &indexes);
+            let item = world.get_store(WATCH).get("rule/seat").unwrap().item;
+            let context = format!("{origin}, case {case}, after {indexes:?}: {item:?}");
+            assert_eq!(read_values(&world, WATCH, "rule/seat"), ["confirmed", "forbidden"], "{context}");
+            assert_eq!(item.versions.len(), 2, "{context}");
+        }
+    }
+}
+
+#[test]
+fn leaf_retires_an_overwritten_value_whose_actor_its_table_has_dropped() {
+    let mut world = create_unheld_world();
+    put(&world, PHONE, "rule/seat", "archived");
+    world.sync_all();
+    let backup = world.log.clone();
+    for value in ["window", "aisle"] {
+        put(&world, WATCH, "rule/seat", value);
+        world.sync(WATCH);
+    }
+    for _ in 0..2 * core::leaf::MAX_ACTOR_CHANGES + 8 {
+        world.restart_device(LAPTOP);
+        put(&world, LAPTOP, "note/a", "another actor");
+        [LAPTOP, WATCH].into_iter().for_each(|index| world.sync(index));
+    }
+    restore_backup(&mut world, backup);
+    world.send_as_operator(OVERRIDE).unwrap();
+    run_sessions(&mut world, &[WATCH, WATCH]);
+    assert_eq!(read_values(&world, WATCH, "rule/seat"), ["aisle"]);
+}

@@ -8,8 +8,7 @@
 
 **Fix.** A restored store sends an action that it took after the restore only once its first download is complete. If that shows the action's own lost commit, the entry ends with that status.
 
-**Siblings.** A cancellation waits too. The gate still refuses other content with that request id, and an action whose lost commit reaches it only after the request,
-which takes a restore of the cloud as well, or a second store.
+**Siblings.** A cancellation waits too. The gate still refuses other content with that request id. A restore of the cloud as well needed [another fix](cancel-refuses-lost-commit-that-guard-lists.md).
 
 **Test.** `lost_commit_does_not_run_again_however_many_followed_it`.
 

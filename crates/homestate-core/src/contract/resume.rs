@@ -1,10 +1,11 @@
 //! What ends a hold: the end of its cause, its expiry, a cancellation, or the removal of its submitter.
 
 use super::{
-    ActionId, ActionRecord, Cause, ContentHash, Decision, GateReply, Permit, Reason, Relations, Response, Transition,
-    apply_transition, build_removal_cause,
+    ACTION_PREFIX, ActionId, ActionRecord, Cause, ContentHash, Decision, GateReply, Permit, Reason, Relations,
+    Response, Transition, apply_transition, build_removal_cause,
     checks::build_expiry_cause,
     gate::{GateInput, GateOutput, evaluate_action, hold_action},
+    get_lost_commit,
     group::{build_group_failure, list_held_members},
     hold::{self, Condition, HoldIndex, IndexEntry},
     outbox,
@@ -21,6 +22,7 @@ use crate::{
         record::{build_unknown_action_error, get_record_or_hold},
     },
     request::Context,
+    system,
 };
 
 /// The result of a request that may wait for a recall.
@@ -125,6 +127,12 @@ pub fn resume_action(context: &mut Context<'_>, id: &ActionId) -> Result<()> {
             true => hold_action(context, id, record, cause, entry).map(drop),
             false => hold::set_index_entry(context, id, Some(entry)),
         };
+    }
+    // Any decision would contradict the lost one, which the submitter reports from the fingerprint.
+    if record.is_held() && get_lost_commit(context.transaction, id)?.is_some() {
+        system::delete_value(context.transaction, &id.build_key(ACTION_PREFIX))?;
+        delete_hold_items(context, id)?;
+        return hold::set_index_entry(context, id, None);
     }
     let is_removed = membership::get_device(context.transaction, id.device)?.is_some_and(|device| device.is_removed());
     let end_cause = match &record.decision {
@@ -274,9 +282,13 @@ fn store_refusal(
     let position = context.transaction.get_knowledge()?.cursor.position;
     record.decide(Transition::Refuse(cause), position, context.now_ms)?;
     write_record(context.transaction, id, &record)?;
+    delete_hold_items(context, id).map(|()| record)
+}
+
+/// Deletes what the gate keeps for a held action beside its record and its index entry.
+fn delete_hold_items(context: &mut Context<'_>, id: &ActionId) -> Result<()> {
     SyncWaits::load(context.transaction)?.remove_action(context, id)?;
     hold::delete_content(context, id)?;
     super::Predecessors::delete(context.transaction, id)?;
-    Relations::delete(context.transaction, id)?;
-    Ok(record)
+    Relations::delete(context.transaction, id)
 }

@@ -328,7 +328,9 @@ impl Coordinator {
             migrate_unreleased_markers(transaction, &mut entries)?;
             store.actions.send_deadlines.restore_deadlines(transaction, &mut entries, is_restored, self.nonce)?;
             for entry in entries.iter_mut().filter(|_| is_restored) {
-                entry.record_restore(transaction, holder.original_id)?;
+                let id = entry.get_action_id(store.get_principal().device);
+                let has_lost_commit = entry.is_held() && holder.find_lost_commit(transaction, &id)?.is_some();
+                entry.record_restore(transaction, holder.original_id, has_lost_commit)?;
                 if holder.has_cancelled(transaction, &entry.submission)? {
                     entry.apply(transaction, Event::Cancel)?;
                 }

@@ -75,7 +75,7 @@ pub(super) struct Progress {
     /// The action was sent and may have a webhook, and an answer has proved that no gate has stored any of its requests.
     #[serde(deserialize_with = "deserialize_last_field")]
     pub is_unstored: bool,
-    /// A restored store took the submission before its first sync.
+    /// A restored store took the submission before its first sync, or its guard lists the commit. No request precedes the download.
     #[serde(deserialize_with = "deserialize_last_field")]
     pub follows_restore: bool,
 }
@@ -395,14 +395,23 @@ impl Entry {
     }
 
     /// Records that another instance of the store may have sent the action and started its effect. `original` is
-    /// [`super::holder::Holder::original_id`].
-    pub fn record_restore(&mut self, transaction: &StoreTransaction<'_>, original: Option<HolderId>) -> Result<()> {
+    /// [`super::holder::Holder::original_id`]. With `has_lost_commit` the guard lists its commit.
+    pub fn record_restore(
+        &mut self,
+        transaction: &StoreTransaction<'_>,
+        original: Option<HolderId>,
+        has_lost_commit: bool,
+    ) -> Result<()> {
         self.first_session = Some(Weak::new());
         let original = original.filter(|_| !self.progress.may_be_at_gate());
         let restriction =
             self.progress.restriction.or(original.map(|original| SendRestriction::Inherited { original }));
         let phase = self.progress.phase.clone().apply(Event::Send);
-        self.save(transaction, Progress { phase, senders: None, restriction, is_unstored: false, ..*self.progress })
+        let follows_restore = self.progress.follows_restore || has_lost_commit;
+        self.save(
+            transaction,
+            Progress { phase, senders: None, restriction, is_unstored: false, follows_restore, ..*self.progress },
+        )
     }
 
     /// Records that the gate holds the action, so that no store can cancel it offline any more.

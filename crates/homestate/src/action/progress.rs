@@ -171,12 +171,14 @@ fn advance_entry(step: &mut Step<'_, '_>, entry: &mut Entry, is_removed: bool) -
 fn advance_held_entry(step: &mut Step<'_, '_>, entry: &mut Entry, is_removed: bool) -> Result<bool> {
     let id = entry.get_action_id(step.principal.device);
     let stored = contract::get_record_or_hold(step.transaction, &id)?;
-    // The store was restored to a state before this commit, and the guard no longer listed it.
-    if stored.is_none()
-        && entry.is_held()
-        && contract::may_have_lost_commits(step.transaction)?
-        && contract::has_lost_fingerprint(step.transaction, id.device, Fingerprint::new(&entry.submission))?
+    // The store was restored to a state before this commit, and the cloud lacks it too.
+    if entry.is_held()
+        && let Some(lost) = contract::get_lost_commit(step.transaction, &id)?
+        && [Fingerprint::new(&entry.submission), Fingerprint::for_gate_commit(&entry.submission)].contains(&lost)
     {
+        if entry.progress.phase.is_cancelling() {
+            super::lost_cancellations::save_cancellation(step, &id.request_id)?;
+        }
         step.output.needs_session |=
             contract::GuardedSpends::record_resubmission(step.transaction, id.device, &entry.submission)?;
         let status = super::lost_cancellations::read_lost_status(step, &id, &entry.submission.kind)?;

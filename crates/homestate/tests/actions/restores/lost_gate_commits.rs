@@ -174,3 +174,46 @@ fn renewed_permit_of_a_resubmitted_action_keeps_the_first_expiry() {
         assert_eq!(world.get_status(copy, "trip").outcome, Some(expected));
     }
 }
+
+#[test]
+fn gate_does_not_decide_again_a_lost_commit_that_the_guard_lists() {
+    let override_hold = |world: &mut World| {
+        let request = homestate_core::request::Request::Restore(homestate_core::restore::Request::OverrideHold);
+        world.send_as_operator(request).unwrap();
+    };
+    // An override that precedes the store's sync lets the gate decide a hold before any guard is read.
+    for flags in 0..12 {
+        let [has_entry, is_cancelled, is_overridden_first, is_held] = [1, 2, 4, 8].map(|flag| flags & flag != 0);
+        let mut world = World::create();
+        let fresh_from = Vec::from_iter(is_held.then_some(get_device_id(LAPTOP)));
+        let action = Action { executor: Executor::Device, fresh_from, ..Action::new("trip", "book") };
+        let earlier_backup = world.take_backup(PHONE);
+        world.submit(PHONE, action.clone());
+        let backup = if has_entry { world.take_backup(PHONE) } else { earlier_backup };
+        if is_held {
+            world.sync(PHONE);
+        }
+        let (log, laptop_backup) = (world.log.clone(), world.take_backup(LAPTOP));
+        if is_held {
+            world.sync(LAPTOP);
+            world.reopen_device(LAPTOP, Some(&laptop_backup));
+        }
+        world.sync(PHONE);
+        world.reopen_device(PHONE, Some(&backup));
+        world.submit(PHONE, action.clone());
+        world.restore_snapshot(log);
+        if is_cancelled {
+            world.get_store(PHONE).cancel_action("trip").unwrap();
+        }
+        if !is_overridden_first {
+            (0..2).for_each(|_| world.sync_all());
+        }
+        override_hold(&mut world);
+        (0..2).for_each(|_| world.sync_all());
+        let status = world.submit_and_sync(PHONE, action);
+        let expected =
+            (ActionState::Committed, is_cancelled.then_some(Reason::NotCancelled), Some(Outcome::Unknown), 1);
+        assert_eq!((status.state, status.reason, status.outcome, world.effects.len()), expected, "flags {flags}");
+        crate::groups::assert_gate_is_empty(&mut world);
+    }
+}

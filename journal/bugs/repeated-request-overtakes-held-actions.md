@@ -8,7 +8,7 @@
 
 **Fix.** If the action has writes and is due, and so is an earlier one of its submitter, the request is answered with the hold. The gate then resumes both in order.
 
-**Siblings.** The requests of devices. An earlier action that waits for a recall delays nothing. A new action still
+**Siblings.** Groups, and the requests of devices. An earlier action that waits for a recall delays nothing. A new action still
 [overtakes held ones](../limits/reordered-held-actions.md).
 
 **Test.** `repeated_request_does_not_overtake_the_earlier_actions_that_are_due`.

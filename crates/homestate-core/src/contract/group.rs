@@ -13,6 +13,7 @@ use super::{
     hold::{self, Condition, Content, HoldIndex, IndexEntry, PlannedHold},
     log_gap,
     relations::advance_group,
+    resume::find_queued_reply,
     suspension::find_suspension,
     sync_wait::SyncWaits,
     validate_group_size,
@@ -83,6 +84,9 @@ pub(super) fn submit_group(context: &mut Context<'_>, group: ActionGroup) -> Res
 
 /// Decides or holds the group of an undecided action, and returns the answer for that action. A commit has no permit.
 pub(super) fn evaluate_group(context: &mut Context<'_>, input: GateInput) -> Result<GateReply> {
+    if let Some(reply) = find_queued_reply(context, &input)? {
+        return Ok(reply);
+    }
     let (id, group) =
         (input.id.clone(), input.content.submission.get_group().cloned().expect("the action has a group"));
     let members = collect_members(context, input, &group)?;

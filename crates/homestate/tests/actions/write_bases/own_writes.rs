@@ -1,7 +1,7 @@
 //! A single writer does not conflict with itself, and the cloud service supersedes only its own versions.
 
 use homestate_core::{
-    contract::{Request, Timestamp},
+    contract::{ActionGroup, Request, Timestamp},
     restore,
 };
 
@@ -231,14 +231,23 @@ fn write_ahead_of_the_download_keeps_its_callers_action_write_if_a_reported_poli
 
 #[test]
 fn repeated_request_does_not_overtake_the_earlier_actions_that_are_due() {
-    let mut world = World::create();
-    let not_before = Some(Timestamp(world.now_ms + 1000));
-    let build_request = |value| Request::SubmitAction(Action { not_before, ..build_write_action(value) });
-    ["reserved", "booked"].into_iter().for_each(|value| _ = world.send_request(build_request(value)).unwrap());
-    // A round evaluates its requests ahead of the held actions.
-    world.advance_time(1000);
-    world.send_request(build_request("booked")).unwrap();
-    assert_eq!(get_sorted_values(&mut world), ["booked"]);
+    for is_group in [false, true] {
+        let mut world = World::create();
+        let not_before = Some(Timestamp(world.now_ms + 1000));
+        let build_request = |value: &'static str| {
+            let action = Action { not_before, ..build_write_action(value) };
+            let actions = vec![action.clone(), Action::new(format!("{value} notice"), "gated")];
+            match is_group {
+                true => Request::SubmitGroup(ActionGroup { group_id: value.into(), actions }),
+                false => Request::SubmitAction(action),
+            }
+        };
+        ["reserved", "booked"].into_iter().for_each(|value| _ = world.send_request(build_request(value)).unwrap());
+        // A round evaluates its requests ahead of the held actions.
+        world.advance_time(1000);
+        world.send_request(build_request("booked")).unwrap();
+        assert_eq!(get_sorted_values(&mut world), ["booked"], "{is_group}");
+    }
 }
 
 #[test]

@@ -101,7 +101,7 @@ pub fn evaluate_locally(
         return hold(Cause::new(Reason::StoreRestored, "the store was restored or copied and must synchronize"));
     }
     if context.is_guard_full {
-        let detail = format!("{} local and escrow commits may not have reached the cloud", escrow::MAX_GUARDED_COMMITS);
+        let detail = "the rollback guard is full of local and escrow commits that may not have reached the cloud";
         return hold(Cause::new(Reason::QueueFull, detail));
     }
     match find_changed_state(view, &terms.policy, submission, context.principal.device)? {

@@ -2,14 +2,15 @@
 //!
 //! The rollback guard's encoding is fixed, so a spend is stored in tagged entries that follow the commit's fingerprint.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::{ActionId, ActionRecord, Charge, Fingerprint, Spend, Submission, find_records, has_lost_fingerprint};
 use crate::{
     DeviceId, Result,
-    escrow::{ChargeFact, Funding, GuardState, HolderCounters, HolderId},
+    escrow::{ChargeFact, Funding, GuardCapacity, GuardState, HolderCounters, HolderId},
     model::{action::compute_hash, charge::list_charges, lost::list_possible_commits, summary::hash_request_id},
     system::{self, SystemKey},
     view::{ItemView, Transaction},
@@ -66,7 +67,7 @@ fn build_key(device: DeviceId, request_hash: [u8; 8]) -> String {
 
 /// The escrow spends of the commits that one guard lists.
 #[derive(Debug, Default)]
-pub struct GuardedSpends(HashMap<Fingerprint, GuardedSpend>);
+pub struct GuardedSpends(FxHashMap<Fingerprint, GuardedSpend>);
 
 impl GuardedSpends {
     /// Removes the entries that [`Self::attach_to`] has added to `commits`, and decodes them.
@@ -82,11 +83,11 @@ impl GuardedSpends {
     }
 
     /// Returns `state` with the spends of its commits, and forgets the other spends.
-    pub fn attach_to(&mut self, state: &GuardState) -> Result<GuardState> {
+    pub fn attach_to(&mut self, state: &GuardState, capacity: GuardCapacity) -> Result<GuardState> {
         if self.0.is_empty() {
             return Ok(state.clone());
         }
-        let mut free_count = GuardState::MAX_ENTRY_COUNT.saturating_sub(state.commits.len());
+        let mut free_count = capacity.entry_count.saturating_sub(state.commits.len());
         let (mut commits, mut spends) = (VecDeque::new(), std::mem::take(&mut self.0));
         for commit in state.commits.iter().rev() {
             if let Some(spend) = spends.remove(commit) {
@@ -147,6 +148,8 @@ impl GuardedSpends {
             (_, []) => {}
             (&[commit], &[spend]) if !is_ambiguous => _ = self.0.insert(commit, spend),
             _ => {
+                // Only a guard of a fixed size has dropped spends, and its entries precede all later ones.
+                commits.truncate(GuardState::MAX_ENTRY_COUNT);
                 let key = format!("{UNKNOWN_SPENDS_PREFIX}{device}/{holder}/{}", state.sequence);
                 system::write_value(transaction, &key, &UnknownSpends { holder, commits, gaps })?;
             }
@@ -178,14 +181,15 @@ impl GuardedSpends {
         }
     }
 
-    /// Writes the charge of each lost commit. Call it in the transaction that merges `state` into the log.
+    /// Writes the charge of each lost one of `commits`. Call it in the transaction that merges `state` into the log.
     pub fn record_lost_spends(
         &self,
         transaction: &mut dyn Transaction,
         (device, holder): (DeviceId, HolderId),
         state: &GuardState,
+        commits: &[Fingerprint],
     ) -> Result<()> {
-        for (commit, guarded) in state.commits.iter().filter_map(|commit| Some((*commit, self.0.get(commit)?))) {
+        for (commit, guarded) in commits.iter().filter_map(|commit| Some((*commit, self.0.get(commit)?))) {
             let mut budgets =
                 state.counters.0.keys().filter(|name| hash_budget(name).ok() == Some(guarded.budget_hash));
             let key = build_key(device, commit.request_hash);
@@ -208,7 +212,7 @@ fn has_foreign_record(
     (device, holder): (DeviceId, HolderId),
     state: &GuardState,
 ) -> Result<bool> {
-    let guarded: HashMap<_, _> = state.commits.iter().map(|commit| (commit.request_hash, *commit)).collect();
+    let guarded: FxHashMap<_, _> = state.commits.iter().map(|commit| (commit.request_hash, *commit)).collect();
     let is_own =
         |charge: &Charge| matches!(charge.funding, Funding::Share { holder: spender, .. } if spender == holder);
     Ok(find_records(view, |id, _| id.device == device)?.iter().any(|(id, record)| {
@@ -234,7 +238,7 @@ mod tests {
         for (amount, expected_count) in [(100, 9000), (MAX_AMOUNT, 3000)] {
             let spend = GuardedSpend { budget_hash: [7; 3], amount, spent: amount };
             let mut spends = GuardedSpends(state.commits.iter().map(|commit| (*commit, spend)).collect());
-            let mut stored = spends.attach_to(&state).unwrap();
+            let mut stored = spends.attach_to(&state, GuardCapacity::FIXED).unwrap();
             assert_eq!(stored.commits.len(), GuardState::MAX_ENTRY_COUNT);
             let decoded = GuardedSpends::detach_from(&mut stored.commits).0;
             assert_eq!((&stored, decoded.len()), (&state, expected_count));

@@ -10,10 +10,32 @@ use super::{
 };
 use crate::{Result, model::Fingerprint, system, view::ItemView};
 
-/// Each takes 12 bytes of every guard write.
+/// In a guard of a fixed size. Each takes 12 bytes of every guard write.
 pub const MAX_GUARDED_COMMITS: usize = 10_000;
 /// This many stay although the cloud has them, in case the cloud is restored too.
 pub const MIN_GUARDED_COMMITS: usize = 500;
+
+/// How many entries a guard can store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct GuardCapacity {
+    /// As [`MAX_GUARDED_COMMITS`].
+    pub commit_count: usize,
+    /// As [`GuardState::MAX_REFUSALS`].
+    pub refusal_count: usize,
+    /// As [`GuardState::MAX_ENTRY_COUNT`].
+    pub entry_count: usize,
+}
+
+impl GuardCapacity {
+    /// For a state of at most 256 KiB.
+    pub const FIXED: Self = Self {
+        commit_count: MAX_GUARDED_COMMITS,
+        refusal_count: GuardState::MAX_REFUSALS,
+        entry_count: GuardState::MAX_ENTRY_COUNT,
+    };
+    /// Every commit has room for its request tag and its spend.
+    pub const GROWING: Self = Self { commit_count: 1_000_000, refusal_count: 500_000, entry_count: 6_000_000 };
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct GuardState {
@@ -81,9 +103,9 @@ impl GuardState {
         });
     }
 
-    /// Drops the oldest request tags while the guard has more than [`Self::MAX_ENTRY_COUNT`] entries.
-    pub fn drop_excess_tags(&mut self) {
-        let mut excess_count = self.commits.len().saturating_sub(Self::MAX_ENTRY_COUNT);
+    /// Drops the oldest request tags while the guard has more entries than `capacity`.
+    pub fn drop_excess_tags(&mut self, capacity: GuardCapacity) {
+        let mut excess_count = self.commits.len().saturating_sub(capacity.entry_count);
         if excess_count > 0 {
             self.commits.retain(|entry| {
                 let is_dropped = excess_count > 0 && entry.is_request_tag();
@@ -114,7 +136,7 @@ mod tests {
             state.commits.push_back(Fingerprint::for_request_tag((index as u64).to_be_bytes()));
             state.commits.push_back(Fingerprint::from_hash(&index.to_string(), &[0; 16]));
         }
-        state.drop_excess_tags();
+        state.drop_excess_tags(GuardCapacity::FIXED);
         assert_eq!(
             (state.commits.len(), state.count_limited_entries()),
             (GuardState::MAX_ENTRY_COUNT, MAX_GUARDED_COMMITS)

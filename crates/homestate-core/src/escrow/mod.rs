@@ -38,7 +38,7 @@ pub use self::{
     authority::{RECALL_TIMEOUT_MS, get_deadline_ms, has_reservation, rebuild_ledgers, reconcile_ledgers},
     calendar::{Day, Period},
     deferral::get_deferral,
-    guard::{GuardState, MAX_GUARDED_COMMITS, MIN_GUARDED_COMMITS},
+    guard::{GuardCapacity, GuardState, MAX_GUARDED_COMMITS, MIN_GUARDED_COMMITS},
     holder::{
         Counters, HOLDER_PREFIX, HolderCounters, compute_release, compute_transfer, discard_unused_counters,
         find_release_for_spend, get_counters, get_share, has_recalls, merge_counters, record_demand, release_shares,

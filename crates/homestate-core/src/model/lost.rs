@@ -56,6 +56,17 @@ impl Fingerprint {
         }
     }
 
+    pub fn to_bytes(self) -> [u8; 12] {
+        let mut bytes = [0; 12];
+        bytes[..8].copy_from_slice(&self.request_hash);
+        bytes[8..].copy_from_slice(&self.content_hash);
+        bytes
+    }
+
+    pub fn from_bytes([request_hash @ .., first, second, third, fourth]: [u8; 12]) -> Self {
+        Self { request_hash, content_hash: [first, second, third, fourth] }
+    }
+
     /// Stands for a commit of the gate. Unlike a device's own, it is usually in the cloud's log, and its effect may be pending.
     pub fn for_gate_commit(submission: &Submission) -> Self {
         let fingerprint = Self::new(submission);

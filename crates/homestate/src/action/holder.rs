@@ -9,7 +9,7 @@ use std::{io, path::PathBuf};
 use homestate_core::{
     DeviceId, Position,
     contract::{self, ActionId, Fingerprint, GuardedSpends, Submission},
-    escrow::{self, GuardState, GuardedTransfers, HolderId, MAX_GUARDED_COMMITS, MIN_GUARDED_COMMITS},
+    escrow::{self, GuardCapacity, GuardState, GuardedTransfers, HolderId, MIN_GUARDED_COMMITS},
     membership::sync_time,
     restore,
     view::ItemView,
@@ -116,6 +116,7 @@ pub(super) struct Holder {
     /// The document as the store has it. The clock fields are saved only now and then.
     saved: Option<HolderDocument>,
     location: GuardLocation,
+    capacity: GuardCapacity,
     guarded: GuardState,
     pub spends: GuardedSpends,
     transfers: GuardedTransfers,
@@ -224,6 +225,7 @@ impl Holder {
             clock_history,
             download_count,
             saved,
+            capacity: location.with_guard(configured, |guard| guard.get_capacity()),
             location,
             guarded,
             spends: spends.unwrap_or_default(),
@@ -301,7 +303,7 @@ impl Holder {
             (self.has_new_debit, self.transfers) = (Some(true), GuardedTransfers::read(transaction, self.document.id)?);
         }
         self.guarded.advance(stored);
-        self.guarded.drop_excess_tags();
+        self.guarded.drop_excess_tags(self.capacity);
         // A restored store must stay behind its guard, so that the next open sees the restore too.
         if !self.is_restored {
             self.document.sequence = self.guarded.sequence;
@@ -378,11 +380,11 @@ impl Holder {
     }
 
     pub fn is_guard_full(&self) -> bool {
-        self.has_reached_count(MAX_GUARDED_COMMITS)
+        self.has_reached_count(self.capacity.commit_count)
     }
 
     fn has_room_for_request(&self) -> bool {
-        !self.has_reached_count(MAX_GUARDED_COMMITS + GuardState::RESERVED_REQUEST_COUNT)
+        !self.has_reached_count(self.capacity.commit_count + GuardState::RESERVED_REQUEST_COUNT)
     }
 
     /// Reports whether the guard has at least `limit` entries besides the refusals and the request tags.
@@ -392,13 +394,13 @@ impl Holder {
 
     /// Fails if the guard has no room for a refusal by the device.
     pub fn check_refusal_capacity(&self) -> Result<()> {
-        if self.guarded.count_refusals() < GuardState::MAX_REFUSALS {
+        if self.guarded.count_refusals() < self.capacity.refusal_count {
             return Ok(());
         }
         Err(Error::from_invalid_input(format!(
             "this device cannot commit the action, and {} of its refusals may not have reached the \
              cloud; synchronize, then submit it again",
-            GuardState::MAX_REFUSALS
+            self.capacity.refusal_count
         )))
     }
 
@@ -521,7 +523,7 @@ impl Holder {
     }
 
     fn build_guard_state(&mut self) -> Result<GuardState> {
-        let mut state = self.spends.attach_to(&self.guarded)?;
+        let mut state = self.spends.attach_to(&self.guarded, self.capacity)?;
         self.transfers.attach_to(&mut state.counters);
         Ok(state)
     }
@@ -587,8 +589,10 @@ impl Holder {
                 Ok(entries) => self.lost_submissions.add_entries(transaction, &entries)?,
                 Err(error) => tracing::warn!(%error, "the submissions in the rollback guard cannot be read"),
             }
-            let guarded = self.iterate_commits(transaction.get_store())?;
-            contract::record_lost_commits(transaction, device, guarded)?;
+            let guarded = Vec::from_iter(self.iterate_commits(transaction.get_store())?.copied());
+            write_in_parts(transaction, &guarded, |transaction, part| {
+                contract::record_lost_commits(transaction, device, part)
+            })?;
             transaction.delete_document(UNSYNCED_DOCUMENT_NAME)?;
             self.spends.infer_missing_spend(
                 transaction,
@@ -596,7 +600,9 @@ impl Holder {
                 &self.guarded,
                 &logged_counters,
             )?;
-            self.spends.record_lost_spends(transaction, (device, self.document.id), &self.guarded)?;
+            write_in_parts(transaction, &guarded[..self.guarded.commits.len()], |transaction, part| {
+                self.spends.record_lost_spends(transaction, (device, self.document.id), &self.guarded, part)
+            })?;
             self.transfers.record_lost_transfers(transaction, self.document.id)?;
             self.document.last_commit = None;
             transaction.delete_document(REPAIRED_DOCUMENT_NAME)?;
@@ -663,6 +669,21 @@ impl Holder {
         let elapsed_ms = now.get_elapsed_ms(reading.requested_at)?;
         reading.cloud_ms.checked_add_unsigned(elapsed_ms + elapsed_ms / MAX_DRIFT_DIVISOR + CLOCK_MARGIN_MS)
     }
+}
+
+/// Calls `write`, which writes at most one item for each of `entries`, with parts that each fit a replicated transaction.
+fn write_in_parts(
+    transaction: &mut StoreTransaction<'_>,
+    entries: &[Fingerprint],
+    mut write: impl FnMut(&mut StoreTransaction<'_>, &[Fingerprint]) -> homestate_core::Result<()>,
+) -> Result<()> {
+    for (index, part) in entries.chunks(GuardState::MAX_ENTRY_COUNT).enumerate() {
+        if index > 0 {
+            transaction.end_local_transaction()?;
+        }
+        write(transaction, part)?;
+    }
+    Ok(())
 }
 
 /// Returns whether the database is the file of the last load, which tells a store that has only lost its guard from a copy.

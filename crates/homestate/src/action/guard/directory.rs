@@ -81,6 +81,10 @@ impl GuardFile {
         Ok(())
     }
 
+    pub fn get_holder_directory(&self) -> &Path {
+        &self.holder_directory
+    }
+
     /// Call it after each write of a state. A power loss could otherwise bring back the name that a backup has.
     pub fn sync_number(&self) -> io::Result<()> {
         platform::sync_directory(&self.holder_directory)

@@ -5,18 +5,19 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use homestate_core::escrow::{GuardState, HolderId};
+use homestate_core::escrow::{GuardCapacity, GuardState, HolderId};
 
 use super::{
     GuardWrite, RollbackGuard, check_sequence,
     directory::{GuardFile, build_holder_directory},
     identity::{FileIdentity, is_copy},
+    segments::{delete_other_segments, load_segments, store_segments},
     slots::{Contents, Slot, has_download_count, read_contents, read_download_count, write_download_count, write_slot},
     submission_log,
 };
 use crate::platform::{decode_path, get_state_directory, read_path_id};
 
-/// One small file per holder. It records its store's path and its own identity, so that neither a copy of
+/// One file per holder, and further ones after a long time offline. It records its store's path and its own identity, so that neither a copy of
 /// the store nor a copy of the file is mistaken for the original.
 #[derive(Clone, Debug, Default)]
 pub struct FileGuard {
@@ -38,7 +39,7 @@ impl FileGuard {
         synced_at_ms: Option<i64>,
     ) -> io::Result<Option<GuardState>> {
         let (path, directory) = (directory, encode_directory(directory)?);
-        let result = self.access_file(holder, false, |file, Contents { slot, is_damaged }| match slot {
+        let result = self.access_state(holder, |file, Contents { slot, is_damaged }| match slot {
             Some(slot) if is_copy(file, slot.identity, synced_at_ms)? => Ok(None),
             Some(slot) if slot.directory != directory => {
                 let owner = slot.directory.as_deref().map(decode_path);
@@ -74,6 +75,18 @@ impl FileGuard {
     ) -> io::Result<T> {
         let (mut file, contents) = self.lock_file(holder, may_create)?;
         access(&mut file, contents).map_err(self.build_error_mapper(holder)?)
+    }
+
+    /// As [`Self::access_file`], with every entry of the state.
+    fn access_state<T>(
+        &self,
+        holder: HolderId,
+        access: impl FnOnce(&mut GuardFile, Contents) -> io::Result<T>,
+    ) -> io::Result<T> {
+        self.access_file(holder, false, |file, contents| {
+            let contents = load_segments(file.get_holder_directory(), contents)?;
+            access(file, contents)
+        })
     }
 
     fn prepare_write(
@@ -120,12 +133,15 @@ fn write_state(
     guard_file: &mut GuardFile,
     previous: Option<&Slot>,
     directory: Option<Vec<u8>>,
-    state: GuardState,
+    mut state: GuardState,
     download_count: Option<u64>,
 ) -> io::Result<()> {
     guard_file.increment_number()?;
+    let previous_segments = previous.map_or(&[][..], |slot| &slot.segments);
+    let segments = store_segments(guard_file.get_holder_directory(), &mut state.commits, previous_segments)?;
     let (file, identity) = (&**guard_file, Some(FileIdentity::read_from_file(guard_file)?));
-    let mut slot = Slot { generation: previous.map_or(1, |slot| slot.generation + 1), directory, state, identity };
+    let generation = previous.map_or(1, |slot| slot.generation + 1);
+    let mut slot = Slot { generation, directory, state, identity, segments };
     write_slot(file, &slot)?;
     if previous.is_none() {
         slot.generation += 1;
@@ -137,7 +153,13 @@ fn write_state(
     }
     download_count.map_or(Ok(()), |count| write_download_count(file, count))?;
     file.sync_data()?;
-    guard_file.sync_number()
+    guard_file.sync_number()?;
+    // The other slot is read if this one is damaged.
+    let retained = slot.segments.iter().chain(previous_segments);
+    if let Err(error) = delete_other_segments(guard_file.get_holder_directory(), retained) {
+        tracing::debug!(%error, "cannot delete the unused segments of the rollback guard");
+    }
+    Ok(())
 }
 
 fn encode_directory(directory: Option<&Path>) -> io::Result<Option<Vec<u8>>> {
@@ -154,8 +176,12 @@ impl RollbackGuard for FileGuard {
     }
 
     fn inspect_state(&self, holder: HolderId) -> io::Result<Option<GuardState>> {
-        let result = self.access_file(holder, false, |_, contents| Ok(contents.slot.map(|slot| slot.state)));
+        let result = self.access_state(holder, |_, contents| Ok(contents.slot.map(|slot| slot.state)));
         result.or_else(accept_missing_file)
+    }
+
+    fn get_capacity(&self) -> GuardCapacity {
+        GuardCapacity::GROWING
     }
 
     fn list_directories(&self, recorded: Option<&Path>) -> Vec<PathBuf> {

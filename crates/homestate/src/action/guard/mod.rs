@@ -8,6 +8,7 @@ mod file;
 mod identity;
 mod location;
 pub(crate) mod related;
+mod segments;
 mod slots;
 mod status;
 mod submission_log;
@@ -20,7 +21,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use homestate_core::escrow::{GuardState, HolderId};
+use homestate_core::escrow::{GuardCapacity, GuardState, HolderId};
 use parking_lot::Mutex;
 
 pub use self::{file::FileGuard, status::GuardStatus};
@@ -54,6 +55,11 @@ pub trait RollbackGuard: Debug + Send + Sync {
     /// `recorded` is where the store last found its guard.
     fn list_directories(&self, _recorded: Option<&Path>) -> Vec<PathBuf> {
         Vec::new()
+    }
+
+    /// Returns how many entries a state may have. Beyond that, the store holds its actions for the gate.
+    fn get_capacity(&self) -> GuardCapacity {
+        GuardCapacity::FIXED
     }
 
     /// Stores `state` durably. Fails unless its sequence exceeds the stored one.
@@ -125,9 +131,16 @@ fn check_sequence(stored: Option<&GuardState>, state: &GuardState) -> io::Result
 pub struct MemoryGuard {
     states: Mutex<BTreeMap<HolderId, GuardState>>,
     submission_logs: Mutex<BTreeMap<HolderId, Vec<u8>>>,
+    is_growing: bool,
 }
 
 impl MemoryGuard {
+    /// Returns this guard with the capacity of a [`FileGuard`].
+    #[doc(hidden)]
+    pub fn with_growth(self) -> Self {
+        Self { is_growing: true, ..self }
+    }
+
     /// Returns the guard's content, with which a simulation continues in another process.
     #[doc(hidden)]
     pub fn encode_states(&self) -> crate::Result<Vec<u8>> {
@@ -138,17 +151,22 @@ impl MemoryGuard {
     #[doc(hidden)]
     pub fn decode_states(bytes: &[u8]) -> crate::Result<Self> {
         let (states, submission_logs) = postcard::from_bytes(bytes)?;
-        Ok(Self { states: Mutex::new(states), submission_logs: Mutex::new(submission_logs) })
+        Ok(Self { states: Mutex::new(states), submission_logs: Mutex::new(submission_logs), is_growing: false })
     }
 }
 
 impl Clone for MemoryGuard {
     fn clone(&self) -> Self {
-        Self { states: self.states.lock().clone().into(), submission_logs: self.submission_logs.lock().clone().into() }
+        let (states, submission_logs) = (self.states.lock().clone().into(), self.submission_logs.lock().clone().into());
+        Self { states, submission_logs, is_growing: self.is_growing }
     }
 }
 
 impl RollbackGuard for MemoryGuard {
+    fn get_capacity(&self) -> GuardCapacity {
+        if self.is_growing { GuardCapacity::GROWING } else { GuardCapacity::FIXED }
+    }
+
     fn load_state(&self, holder: HolderId, _directory: Option<&Path>) -> io::Result<Option<GuardState>> {
         Ok(self.states.lock().get(&holder).cloned())
     }

@@ -10,10 +10,12 @@ use std::io;
 use homestate_core::escrow::GuardState;
 use serde::{Deserialize, Serialize};
 
-use super::identity::FileIdentity;
+use super::{identity::FileIdentity, segments::SegmentHash};
 use crate::platform::{FileExt, is_block_error};
 
 const FORMAT_VERSION: u8 = 3;
+/// Of a slot that is followed by its segments. An earlier release would ignore those.
+const SEGMENTED_FORMAT_VERSION: u8 = 4;
 const MAX_SLOT_BYTES: usize = 256 << 10;
 const STRIDE: u64 = MAX_SLOT_BYTES as u64;
 /// By slot, the offsets of its copies.
@@ -32,6 +34,9 @@ pub(super) struct Slot {
     pub state: GuardState,
     /// The file to which the slot was written. Format version 1 has none.
     pub identity: Option<FileIdentity>,
+    /// They have the entries that precede those of `state`.
+    #[serde(skip)]
+    pub segments: Vec<SegmentHash>,
 }
 
 pub(super) struct Contents {
@@ -98,19 +103,27 @@ fn read_copy(file: &impl FileExt, offset: u64) -> io::Result<Option<Slot>> {
     match body.filter(|body| crc32fast::hash(body) == checksum).as_deref() {
         None | Some([]) => Ok(None),
         Some([FORMAT_VERSION, document @ ..]) => postcard::from_bytes(document).map(Some).map_err(io::Error::other),
+        Some([SEGMENTED_FORMAT_VERSION, document @ ..]) => {
+            let (slot, segments) = postcard::from_bytes(document).map_err(io::Error::other)?;
+            Ok(Some(Slot { segments, ..slot }))
+        }
         Some([1, document @ ..]) => {
             let (generation, directory, state) = postcard::from_bytes(document).map_err(io::Error::other)?;
-            Ok(Some(Slot { generation, directory, state, identity: None }))
+            Ok(Some(Slot { generation, directory, state, identity: None, segments: Vec::new() }))
         }
         Some([version, ..]) => Err(io::Error::other(format!(
-            "it has format version {version}; this release reads versions 1 and {FORMAT_VERSION}"
+            "it has format version {version}; this release reads versions 1, {FORMAT_VERSION} and {SEGMENTED_FORMAT_VERSION}"
         ))),
     }
 }
 
 /// Writes both copies of the slot that `slot.generation` selects. The caller syncs the file.
 pub(super) fn write_slot(file: &impl FileExt, slot: &Slot) -> io::Result<()> {
-    let body = postcard::to_extend(slot, vec![FORMAT_VERSION]).map_err(io::Error::other)?;
+    let body = match slot.segments.is_empty() {
+        true => postcard::to_extend(slot, vec![FORMAT_VERSION]),
+        false => postcard::to_extend(&(slot, &slot.segments), vec![SEGMENTED_FORMAT_VERSION]),
+    };
+    let body = body.map_err(io::Error::other)?;
     if HEADER_BYTES + body.len() > MAX_SLOT_BYTES {
         return Err(io::Error::other(format!("the state is {} bytes; a slot has {MAX_SLOT_BYTES}", body.len())));
     }
@@ -173,7 +186,8 @@ mod tests {
 
     fn write_generations(file: &impl FileExt, generations: [u64; 2]) -> io::Result<()> {
         generations.into_iter().try_for_each(|generation| {
-            write_slot(file, &Slot { generation, directory: None, state: GuardState::default(), identity: None })?;
+            let (directory, state, identity, segments) = Default::default();
+            write_slot(file, &Slot { generation, directory, state, identity, segments })?;
             write_download_count(file, generation)
         })
     }

@@ -7,7 +7,8 @@ use homestate::action::{
 };
 use homestate_core::{
     contract::GuardedSpends,
-    escrow::{MAX_GUARDED_COMMITS, list_ledgers},
+    escrow::{GuardState, MAX_GUARDED_COMMITS, list_ledgers},
+    view::ItemView,
 };
 
 use crate::world::*;
@@ -135,6 +136,38 @@ fn sync_makes_room_in_the_guard_for_commits_that_follow_other_writes() {
     (0..MAX_GUARDED_COMMITS)
         .for_each(|index| _ = world.get_store(WATCH).put(&format!("note/{index}"), "text").unwrap());
     submit_timers(&world, MAX_GUARDED_COMMITS..MAX_GUARDED_COMMITS + 200);
+}
+
+#[test]
+fn growing_guard_forgets_no_commit_spend_or_refusal_of_a_long_offline_period() {
+    const PURCHASE_COUNT: usize = 20;
+    let mut world = World::create_with_shares([0, 0, 300]);
+    world.devices[WATCH].guard = Arc::new(MemoryGuard::clone(&world.devices[WATCH].guard).with_growth());
+    world.restart_device(WATCH);
+    let (backup, stale_read) = (world.take_backup(WATCH), world.get_store(WATCH).get("rule").unwrap().token);
+    world.get_store(WATCH).put("rule", "changed").unwrap();
+    let build_action = |index: usize| match index {
+        ..PURCHASE_COUNT => build_purchase(&index.to_string(), 10),
+        _ if index % 3 == 0 => Action { reads: vec![stale_read.clone()], ..Action::new(index.to_string(), "timer") },
+        _ => Action::new(index.to_string(), "timer"),
+    };
+    let action_count = GuardState::MAX_ENTRY_COUNT + 500;
+    let submit_action = |world: &World, index| world.get_store(WATCH).submit_action(build_action(index)).unwrap().state;
+    let states = Vec::from_iter((0..action_count).map(|index| submit_action(&world, index)));
+    let count_state = |expected| states.iter().filter(|state| **state == expected).count();
+    assert!(count_state(ActionState::Committed) > MAX_GUARDED_COMMITS && count_state(ActionState::Held) == 0);
+    assert!(count_state(ActionState::Refused) > GuardState::MAX_REFUSALS);
+
+    // The restore loses every record, and the write that has made the read stale.
+    world.reopen_device(WATCH, Some(&backup));
+    (0..2).for_each(|_| world.sync(WATCH));
+    for index in (0..2 * PURCHASE_COUNT).chain(action_count - 3..action_count) {
+        assert_eq!(submit_action(&world, index), states[index], "action {index}");
+    }
+    world.get_store(WATCH).report_outcome("0", Outcome::Failed.into()).unwrap();
+    (0..2).for_each(|_| world.sync(WATCH));
+    assert_eq!(world.get_budget().spent, 10 * (PURCHASE_COUNT as u64 - 1));
+    assert_eq!(world.log.list_items("\0lost/", None, usize::MAX).unwrap().len(), action_count);
 }
 
 #[test]

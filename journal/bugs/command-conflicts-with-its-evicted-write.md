@@ -8,6 +8,8 @@
 
 **Fix.** No range is evicted. Adjacent ones merge, and a request looks up single versions by the primary key.
 
+The ranges have since moved [into the store](power-loss-makes-command-conflict-with-itself.md).
+
 **Test.** `no_number_of_later_writes_evicts_a_range`.
 
 **Cost.** One row for each writing command, unless a daemon serves consecutive ones.

@@ -1,4 +1,4 @@
-//! Damage to a store that has lost its unsynced writes.
+//! A store that has lost its unsynced writes.
 
 use std::fs;
 
@@ -39,4 +39,20 @@ fn damaged_wal_is_reported_after_a_power_loss_without_the_lock_file() {
             device.run(&["get", "rule"]).expect_error("damaged");
         }
     }
+}
+
+#[test]
+fn a_command_supersedes_the_previous_commands_put_after_a_power_loss() {
+    let fixture = Fixture::start();
+    let library_directory = tempfile::tempdir().unwrap();
+    let preload_list = build_preload_list(&install_library(library_directory.path()).unwrap());
+    let [phone] = fixture.join_owners(["phone"]);
+    phone.call(&["put", "seat", "window"]);
+    phone.call(&["get", "seat"]);
+    let tracked_directory = TrackedDirectory::start(&phone.directory).unwrap();
+    let mut command = phone.build_command(PROGRAM);
+    assert!(command.args(["put", "seat", "aisle"]).env("LD_PRELOAD", &preload_list).output().unwrap().status.success());
+    assert!(tracked_directory.discard_unsynced_writes().unwrap().intercepted_count > 0);
+    phone.call(&["put", "seat", "middle"]);
+    assert_eq!(phone.get_values("seat"), ["middle"]);
 }

@@ -5,7 +5,7 @@
 pub(crate) mod authorship;
 mod basis;
 pub(super) mod command_reads;
-mod command_writes;
+pub(super) mod command_writes;
 mod read_table;
 
 use std::{collections::VecDeque, io, path::Path, sync::Arc};
@@ -20,13 +20,13 @@ use homestate_core::{
     view::ItemView,
 };
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::read_table::DeferredReads;
 use self::{
-    authorship::{Origin, list_origins, record_action_origin, record_origin},
+    authorship::{Origin, list_named_origins, list_origins, record_action_origin, record_origin},
     command_reads::CommandReads,
-    command_writes::CommandWrites,
     read_table::{ReadEntry, ReadTable},
 };
 use super::{Store, StoreTransaction};
@@ -58,7 +58,7 @@ enum Identity {
     Session {
         name_hash: u64,
     },
-    Commands(Arc<Mutex<CommandReads>>, Arc<Mutex<CommandWrites>>),
+    Commands(Arc<Mutex<CommandReads>>),
     Anonymous,
 }
 
@@ -71,7 +71,7 @@ struct OwnWrites {
 }
 
 /// Consecutive versions of one actor.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct VersionRange {
     first: Version,
     last_sequence: u64,
@@ -129,8 +129,7 @@ impl Caller {
     /// that has arrived since a command showed its key.
     #[doc(hidden)]
     pub fn for_commands(directory: &Path) -> Self {
-        let (reads, writes) = (CommandReads::new(directory), CommandWrites::new(directory));
-        Self::from_identity(Identity::Commands(Arc::new(reads.into()), Arc::new(writes.into())), OnUnread::Keep, 0)
+        Self::from_identity(Identity::Commands(Arc::new(CommandReads::new(directory).into())), OnUnread::Keep, 0)
     }
 
     /// Stands for the handle of `store` where it executes an operation of the HTTP API. Another device's version then needs a
@@ -209,7 +208,7 @@ impl Caller {
     /// conflict, but no overwrite.
     #[doc(hidden)]
     pub fn record_shown_reads(&self, tokens: &[ReadToken], is_empty: bool) -> io::Result<()> {
-        if let Identity::Commands(reads, _) = &self.identity {
+        if let Identity::Commands(reads) = &self.identity {
             return reads.lock().record_reads(tokens, is_empty);
         }
         for token in tokens.iter().filter(|_| self.capacity > 0) {
@@ -242,9 +241,6 @@ impl Caller {
     }
 
     fn record_range(&self, range: VersionRange) {
-        if let Identity::Commands(_, commands) = &self.identity {
-            return commands.lock().record_write(range);
-        }
         let ranges = &mut self.writes.lock().ranges;
         if !ranges.back_mut().is_some_and(|last| last.try_extend(range)) {
             ranges.push_back(range);
@@ -349,16 +345,34 @@ impl StoreTransaction<'_> {
         let caller = self.caller.as_ref().unwrap_or(&self.store.caller).clone();
         if self.caller_writes.iter().any(|(writer, range)| writer.is_same_client(&caller) && range.contains(version))
             || caller.writes.lock().ranges.iter().rev().any(|range| range.contains(version))
-            || matches!(&caller.identity, Identity::Commands(_, commands) if commands.lock().has_written(version))
+            || (caller.is_command() && self.is_command_write(version)?)
         {
             return Ok(true);
         }
         let key_hash = xxh3_64(key.as_bytes());
-        let mut request_ids: Vec<Arc<str>> = {
+        let request_ids: Vec<Arc<str>> = {
             let writes = caller.writes.lock();
             writes.action_writes.iter().rev().filter(|write| write.0 == key_hash).map(|write| write.1.clone()).collect()
         };
-        for origin in list_origins(self, key)? {
+        let origins = list_origins(self, key)?;
+        self.has_origin(key, version, origins, request_ids)
+    }
+
+    /// Reports whether a command, a named caller or a session of this store is known to have caused `version` of `key`.
+    fn is_named_write(&mut self, key: &str, version: Version) -> Result<bool> {
+        let origins = list_named_origins(self, key)?;
+        Ok(self.is_command_write(version)? || self.has_origin(key, version, origins, Vec::new())?)
+    }
+
+    /// Reports whether one of `origins`, or of this device's actions `request_ids`, has caused `version` of `key`.
+    fn has_origin(
+        &mut self,
+        key: &str,
+        version: Version,
+        origins: Vec<Origin>,
+        mut request_ids: Vec<Arc<str>>,
+    ) -> Result<bool> {
+        for origin in origins {
             match origin {
                 Origin::Put(own) | Origin::Delete(own) if own == version => return Ok(true),
                 Origin::Put(_) | Origin::Delete(_) => {}

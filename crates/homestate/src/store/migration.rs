@@ -3,6 +3,10 @@
 //! Version 1 (release 0.1.0) is converted on a copy, so an interrupted migration leaves the old store intact. Versions 2
 //! (0.2.0 and 0.3.0) and 3 (0.4.0) have the tables of version 4, so they are converted in place.
 
+use homestate_core::{
+    Knowledge,
+    token::{ReadPoint, ReadToken},
+};
 use homestate_net::{Credentials, Identity};
 use rusqlite::Connection;
 
@@ -11,15 +15,30 @@ use super::{
     documents,
     state::State,
 };
-use crate::{Error, Result, Store};
+use crate::{Error, Result, Store, StoreTransaction};
 
 /// Has the last key that was compared with the cloud's items, or `None` if no comparison is due. An earlier release's store lacks it.
 pub(crate) const COMPARISON_DOCUMENT: &str = "migration/compared-key";
+/// Has the store's [`Knowledge`] at its upgrade. An earlier release recorded no read of a command.
+const KNOWLEDGE_DOCUMENT: &str = "migration/knowledge";
+
+/// Call it in the first transaction of this release, which has begun with `state`.
+pub(super) fn complete_upgrade(connection: &Connection, state: &State) -> Result<()> {
+    documents::write_document(connection, KNOWLEDGE_DOCUMENT, &state.get_knowledge())?;
+    Ok(connection.pragma_update(None, "user_version", FORMAT_VERSION)?)
+}
+
+/// Returns the last read of `key` that a command of an earlier release can have made, if the store is of one.
+pub(super) fn find_upgrade_read(transaction: &StoreTransaction<'_>, key: &str) -> Result<Option<ReadToken>> {
+    // The cache of documents does not see `complete_upgrade`.
+    let knowledge = documents::read_document::<Knowledge>(transaction.connection, KNOWLEDGE_DOCUMENT)?;
+    Ok(knowledge.map(|knowledge| ReadToken::for_prefix(key, false, ReadPoint::from(knowledge))))
+}
 
 pub(super) fn migrate_store(connection: &Connection) -> Result<()> {
     let transaction = connection.unchecked_transaction()?;
     migrate_version_1(connection)?;
-    connection.pragma_update(None, "user_version", FORMAT_VERSION)?;
+    complete_upgrade(connection, &State::load(connection)?)?;
     Ok(transaction.commit()?)
 }
 

@@ -17,7 +17,7 @@ use rusqlite::Connection;
 
 use super::{
     Caller, Store,
-    caller::VersionRange,
+    caller::{VersionRange, command_writes::CommandWrites},
     history,
     index::{self, Placement, RowFilter, UpdateBuffer},
     item_cache::ItemCache,
@@ -67,6 +67,7 @@ pub struct StoreTransaction<'a> {
     pub(super) caller: Option<Arc<Caller>>,
     /// The uncommitted writes of each caller.
     pub(super) caller_writes: Vec<(Arc<Caller>, VersionRange)>,
+    pub(super) command_writes: CommandWrites,
     pub(super) may_change_revocations: bool,
     /// The actors whose first pending write this transaction has added.
     pub(super) relayed_actors: BTreeMap<ActorId, core::DeviceId>,
@@ -98,6 +99,7 @@ impl<'a> StoreTransaction<'a> {
             former_items: None,
             caller: None,
             caller_writes: Vec::new(),
+            command_writes: CommandWrites::default(),
             may_change_revocations: false,
             relayed_actors: BTreeMap::new(),
             failure: None,
@@ -245,6 +247,7 @@ impl<'a> StoreTransaction<'a> {
             self.state.journal.restart_range(self.connection, &self.state.unpositioned)?;
         }
         store_relayed_actors(self)?;
+        self.store_command_writes()?;
         // The end of a catch-up reveals what earlier transactions have staged.
         self.may_change_revocations |= initial_state.staged.is_some() && self.state.head != initial_state.head;
         if self.may_change_revocations {

@@ -3,7 +3,7 @@
 //! A line is `{"key", "value"}`. A value that is not UTF-8 is `"value_base64"`. An item in conflict
 //! has one line per version, each with `"conflict": true`, its `"version"` and `"device"`, and
 //! `"deleted": true` for a delete. Importing those lines recreates the conflict. A line with
-//! `"replaces_conflict": true` also supersedes the versions of a conflict that the importer has. The lines of a
+//! `"replaces_conflict": true` supersedes every version that the importer has. The lines of a
 //! named scope have `"scope"`, and an import into the default scope refuses them.
 
 mod import;

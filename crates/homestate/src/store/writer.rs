@@ -144,7 +144,7 @@ impl Writer {
             if has_changed || transaction.is_connection_exposed.get() {
                 *needs_compaction = is_compaction_due(&transaction)?;
                 if *has_old_format {
-                    connection.pragma_update(None, "user_version", database::FORMAT_VERSION)?;
+                    super::migration::complete_upgrade(connection, &initial_state)?;
                 }
                 let commit = || database::run_statement(connection, "COMMIT");
                 match &store.files {

@@ -238,6 +238,23 @@ fn device_store_opens_and_uploads_its_unsynced_write() {
 }
 
 #[test]
+fn command_keeps_a_version_that_has_arrived_since_the_upgrade() {
+    for release in RELEASES {
+        let fixture = start_release_node(release);
+        let (laptop, phone) = (copy_release_device(&fixture, release), join_new_device(&fixture));
+        ["latest", "absent"].iter().for_each(|key| _ = phone.call(&["put", key, "unseen"]));
+        phone.call(&["sync"]);
+        let address = fixture.cluster.get_directory().get_nodes()[0].device_address.clone();
+        fixture.runtime.block_on(session::sync_device(&laptop.directory, address));
+        for key in ["latest", "absent", "trip/booked", "unsynced"] {
+            ["draft", "edited"].iter().for_each(|value| _ = laptop.call(&["put", key, value]));
+        }
+        assert_eq!(["latest", "absent"].map(|key| laptop.get_values(key)), [["edited", "unseen"]; 2], "{release}");
+        assert_eq!(["trip/booked", "unsynced"].map(|key| laptop.get_values(key)), [["edited"]; 2], "{release}");
+    }
+}
+
+#[test]
 fn sync_rebuilds_a_migrated_store_only_if_it_differs_from_the_cloud() {
     // A value, a key and a system item.
     for change in [

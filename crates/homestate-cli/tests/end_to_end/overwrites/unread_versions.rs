@@ -5,6 +5,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use serde_json::{Value, json};
 
+use super::clients::{Binding, Library, OperationClient};
 use crate::{http::HttpClient, mcp::Agent, service_api::build_client, support::*};
 
 fn build_action(request_id: &str, key: &str) -> Value {
@@ -331,4 +332,63 @@ fn a_held_action_of_the_service_supersedes_a_commit_before_any_number_of_refusal
     wait_until("the last action commits", || read_state() == "committed");
     sync_devices(&[&phone]);
     assert_eq!(phone.get_values("seat"), ["255"]);
+}
+
+#[test]
+fn an_imported_line_with_replaces_conflict_supersedes_the_versions_that_no_command_has_shown() {
+    let fixture = Fixture::start();
+    let [phone, laptop] = fixture.join_owners(["phone", "laptop"]);
+    laptop.call(&["list", "rule/"]);
+    ["rule/overwritten", "rule/added", "rule/plain"].iter().for_each(|key| _ = phone.call(&["put", key, "bad"]));
+    phone.call(&["delete", "rule/deleted"]);
+    sync_devices(&[&phone, &laptop]);
+    let lines = r#"{"key": "rule/overwritten", "value": "good", "replaces_conflict": true}
+        {"key": "rule/deleted", "value": "good", "replaces_conflict": true}
+        {"key": "rule/added", "deleted": true, "replaces_conflict": true}
+        {"key": "rule/plain", "value": "good"}"#;
+    laptop.run_with_input(&["import", "-"], lines).expect_json(0);
+    sync_devices(&[&laptop, &phone]);
+    let conflicts = phone.call(&["conflicts"])["items"].take();
+    assert_eq!(Vec::from_iter(conflicts.as_array().unwrap().iter().map(|item| &item["key"])), ["rule/plain"]);
+    let values = ["overwritten", "deleted", "added"].map(|name| phone.get_values(&format!("rule/{name}")));
+    assert_eq!(values, [&["good"][..], &["good"], &[]]);
+}
+
+#[test]
+fn an_import_recreates_a_conflict_whose_lines_are_not_adjacent() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    laptop.call(&["put", "seat", "earlier"]);
+    // Each import but the first meets the conflict of the previous one.
+    for replaces_conflict in [false, false, true] {
+        let lines = ["first", "second", "third"].into_iter().flat_map(|value| {
+            let build_line =
+                |key| json!({ "key": key, "value": value, "conflict": true, "replaces_conflict": replaces_conflict });
+            ["meal", "seat"].map(build_line)
+        });
+        laptop.run_with_input(&["import", "-"], Value::from_iter(lines).to_string()).expect_json(0);
+        assert_eq!(["meal", "seat"].map(|key| laptop.get_values(key)), [["first", "second", "third"]; 2]);
+    }
+}
+
+#[test]
+fn a_binding_overwrites_no_unread_value_of_a_command_or_a_named_caller_of_its_device() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    laptop.call(&["put", "command", "unread"]);
+    let daemon = laptop.start_daemon(&[]);
+    let planner = HttpClient::for_daemon(&daemon).with_header("homestate-caller", "planner");
+    planner.post("put", json!({ "key": "caller", "value": "unread" }));
+    planner.post("action/submit", json!({ "action": build_action("unread", "action") }));
+    planner.post("sync", json!({}));
+    drop(daemon);
+    let put_value = |library: &Library, key: &str, overwrite: bool| {
+        Binding(library).call("put", json!({ "key": key, "value": "edited", "overwrite": overwrite })).is_some()
+    };
+    assert!(put_value(&Library::open(&fixture, &laptop), "own", false));
+    let library = Library::open(&fixture, &laptop);
+    let keys = ["command", "caller", "action", "own"];
+    assert_eq!(keys.map(|key| put_value(&library, key, false)), [false, false, false, true]);
+    assert_eq!(keys.map(|key| put_value(&library, key, true)), [true; 4]);
+    assert!(keys.iter().all(|key| !library.device.get(key).unwrap().item.is_conflict()));
 }

@@ -151,6 +151,12 @@ pub(super) fn list_origins(transaction: &StoreTransaction<'_>, key: &str) -> Res
     get_submitter_hash(transaction).map_or(Ok(Vec::new()), |name_hash| read_origins(transaction, name_hash, key))
 }
 
+/// Returns the stored origins of the writes to `key` of every caller but the handle.
+pub(super) fn list_named_origins(transaction: &StoreTransaction<'_>, key: &str) -> Result<Vec<Origin>> {
+    let is_match = |entry: &Entry| entry.key == key && entry.name_hash != HANDLE_NAME_HASH;
+    Ok(read_bucket(transaction, key)?.into_iter().filter(is_match).map(|entry| entry.origin).collect())
+}
+
 fn read_origins(transaction: &StoreTransaction<'_>, name_hash: u64, key: &str) -> Result<Vec<Origin>> {
     let is_match = |entry: &Entry| entry.key == key && entry.name_hash == name_hash;
     Ok(read_bucket(transaction, key)?.into_iter().filter(is_match).map(|entry| entry.origin).collect())

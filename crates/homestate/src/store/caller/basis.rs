@@ -4,10 +4,10 @@
 //! |---|---|
 //! | Named | What it last read, and its own writes |
 //! | The handle, or unnamed | The same. It overwrites a key that it has provably neither read nor written |
-//! | Binding | As the handle, but no put of another device |
+//! | Binding | As the handle, but no put of another device, and no unread put of a command or a named caller |
 //! | Session | Its own writes |
 //! | Anonymous | Its writes of the same request |
-//! | Commands | They overwrite, except the versions of others that have arrived since a command showed the key |
+//! | Commands | They overwrite, except the versions of others that have arrived since a command showed the key, or may have before an upgrade |
 
 use std::io;
 
@@ -22,7 +22,7 @@ use super::{
     Caller, Identity,
     read_table::{build_key_token, build_token},
 };
-use crate::{Result, StoreTransaction};
+use crate::{Result, StoreTransaction, store::migration::find_upgrade_read};
 
 impl Caller {
     /// Call it before the client can have any part of the reads `tokens`, if it may write before [`Self::record_reads`] or
@@ -31,7 +31,7 @@ impl Caller {
     #[doc(hidden)]
     pub fn begin_reads(&self, tokens: &[ReadToken], is_empty: bool) -> io::Result<()> {
         match &self.identity {
-            Identity::Commands(reads, _) => reads.lock().begin_reads(tokens, is_empty)?,
+            Identity::Commands(reads) => reads.lock().begin_reads(tokens, is_empty)?,
             _ => self.reads.lock().begin_listings(tokens),
         }
         Ok(())
@@ -43,10 +43,17 @@ impl StoreTransaction<'_> {
     pub(in crate::store) fn compute_caller_basis(&mut self, item: &Item) -> Result<CallerBasis> {
         let (identity, device) = (self.get_caller().identity.clone(), self.store.get_principal().device);
         let overwrite = item.get_blind_basis(device, self.state.head.position);
+        let is_binding = matches!(identity, Identity::Binding);
         let mut basis = match &identity {
-            Identity::Commands(reads, writes) => {
-                let is_own = overwrite.supersedes.iter().all(|version| writes.lock().has_written(*version));
-                let groups = if is_own { Vec::new() } else { reads.lock().find_reads(&item.key) };
+            Identity::Commands(reads) => {
+                let mut is_own = true;
+                for version in &overwrite.supersedes {
+                    is_own = is_own && self.is_command_write(*version)?;
+                }
+                let mut groups = if is_own { Vec::new() } else { reads.lock().find_reads(&item.key) };
+                if !is_own && groups.is_empty() {
+                    groups.extend(find_upgrade_read(self, &item.key)?.map(|token| vec![token]));
+                }
                 self.restrict_basis(item, overwrite, groups)?
             }
             _ => {
@@ -55,13 +62,19 @@ impl StoreTransaction<'_> {
                     Some(basis) => basis,
                     None if self.overwrites_unread(item) => {
                         let groups = self.get_caller().reads.lock().find_begun_listings(&item.key);
-                        self.restrict_basis(item, overwrite, groups)?
+                        let mut basis = self.restrict_basis(item, overwrite, groups)?;
+                        for live in item.versions.iter().filter(|_| is_binding && !item.is_absent()) {
+                            if self.is_named_write(&item.key, live.version)? {
+                                basis.supersedes.retain(|version| *version != live.version);
+                            }
+                        }
+                        basis
                     }
                     None => CausalContext { supersedes: self.list_own_versions(item, &[])?, ..overwrite },
                 }
             }
         };
-        if matches!(identity, Identity::Binding) && !item.is_absent() && !basis.supersedes.is_empty() {
+        if is_binding && !item.is_absent() && !basis.supersedes.is_empty() {
             let versions = self.get_item(&item.key)?.versions;
             let is_foreign = |version| versions.iter().any(|live| live.version == version && live.device != device);
             basis.supersedes.retain(|version| !is_foreign(*version));

@@ -79,7 +79,7 @@ fn create_file(directory: &Path) -> Result<()> {
     }
 }
 
-pub(super) fn is_damage(error: &rusqlite::Error) -> bool {
+fn is_damage(error: &rusqlite::Error) -> bool {
     // `Unknown` is a missing table.
     matches!(error.sqlite_error_code(), Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase | ErrorCode::Unknown))
         || matches!(

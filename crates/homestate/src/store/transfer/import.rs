@@ -4,11 +4,13 @@ use std::{io::BufRead, sync::Arc};
 
 use bytes::Bytes;
 use homestate_core::{
-    item::{CausalContext, Item, LiveVersion, PreparedWrite},
+    Version,
+    item::{CausalContext, LiveVersion, OnUnread, PreparedWrite},
     limits::{self, MAX_TRANSACTION_BYTES},
     scope::{Scope, ScopeId},
     view::ItemView,
 };
+use rustc_hash::FxHashSet;
 
 use super::{Line, MAX_LINE_BYTES, records::RecordReader};
 use crate::{Caller, Error, Result, ScopedStore, Store, StoreTransaction, Write};
@@ -22,7 +24,15 @@ pub struct ImportSummary {
     pub transaction_count: u64,
 }
 
-/// The lines of one item: one, or several for a conflict.
+/// What an import has saved so far.
+#[derive(Default)]
+struct Progress {
+    summary: ImportSummary,
+    /// Those of the lines of conflicts. The other lines of such a conflict may follow anywhere, and supersede none of them.
+    conflict_versions: FxHashSet<Version>,
+}
+
+/// The adjacent lines of one item: one, or several for a conflict.
 struct ItemImport {
     scope: Scope,
     /// In its stored form, like the values.
@@ -71,7 +81,7 @@ impl ScopedStore<'_> {
             transaction.begin_item_access()?;
             transaction.caller = caller;
             let mut source_name = None;
-            let (mut records, mut summary) = (RecordReader::new(input, MAX_LINE_BYTES), ImportSummary::default());
+            let (mut records, mut progress) = (RecordReader::new(input, MAX_LINE_BYTES), Progress::default());
             let mut current: Option<ItemImport> = None;
             while let Some((line_number, line)) = records.read_record::<Line>()? {
                 if let Some(name) = line.scope.as_ref().filter(|_| self.scope.get_id().is_none()) {
@@ -98,20 +108,25 @@ impl ScopedStore<'_> {
                 let mut item = match current.take() {
                     Some(item) if is_conflict && item.is_conflict && item.key == write.key => item,
                     previous => {
-                        previous.map_or(Ok(()), |mut item| item.save_values(transaction, &mut summary))?;
-                        ItemImport::new(transaction, self.scope, &write, is_conflict, replaces_conflict)?
+                        previous.map_or(Ok(()), |mut item| item.save_values(transaction, &mut progress))?;
+                        let mut item =
+                            ItemImport::new(transaction, self.scope, &write, is_conflict, replaces_conflict)?;
+                        let is_sibling = |version| is_conflict && progress.conflict_versions.contains(&version);
+                        item.basis.supersedes.retain(|version| !is_sibling(*version));
+                        item.remaining_versions.retain(|live| !is_sibling(live.version));
+                        item
                     }
                 };
                 let write_bytes = limits::count_write_bytes(&write.key, write.value.as_deref());
                 if item.unsaved_bytes + write_bytes > MAX_TRANSACTION_BYTES {
-                    item.save_values(transaction, &mut summary)?;
+                    item.save_values(transaction, &mut progress)?;
                 }
                 item.unsaved_bytes += write_bytes;
                 item.unsaved_values.push(write.value);
                 current = Some(item);
             }
-            current.map_or(Ok(()), |mut item| item.save_values(transaction, &mut summary))?;
-            Ok(summary)
+            current.map_or(Ok(()), |mut item| item.save_values(transaction, &mut progress))?;
+            Ok(progress.summary)
         })
     }
 }
@@ -125,7 +140,9 @@ impl ItemImport {
         replaces_conflict: bool,
     ) -> Result<Self> {
         let item = (is_conflict || replaces_conflict).then(|| transaction.get_item(&write.key)).transpose()?;
-        let (basis, remaining_versions) = match item.filter(Item::is_conflict) {
+        // A caller that gets a refusal for another writer's only version states an overwrite with its options.
+        let overwrites = replaces_conflict && transaction.get_basis_options().on_unread != OnUnread::Refuse;
+        let (basis, remaining_versions) = match item.filter(|item| overwrites || item.is_conflict()) {
             Some(item) if replaces_conflict => {
                 let read_position = transaction.state.head.position;
                 (CausalContext { supersedes: item.get_version_ids(), read_position }, Vec::new())
@@ -150,7 +167,8 @@ impl ItemImport {
 
     /// Saves the unsaved lines in one transaction. Each also supersedes the remaining versions that have its value, which it
     /// would otherwise repeat.
-    fn save_values(&mut self, transaction: &mut StoreTransaction<'_>, summary: &mut ImportSummary) -> Result<()> {
+    fn save_values(&mut self, transaction: &mut StoreTransaction<'_>, progress: &mut Progress) -> Result<()> {
+        let Progress { summary, conflict_versions } = progress;
         let byte_count = transaction.user_write_bytes + std::mem::take(&mut self.unsaved_bytes);
         if summary.transaction_count == 0 || byte_count > MAX_TRANSACTION_BYTES {
             transaction.end_local_transaction()?;
@@ -163,7 +181,8 @@ impl ItemImport {
             supersedes.extend(repeated.map(|live| live.version));
             supersedes.sort_unstable();
             let basis = CausalContext { supersedes, read_position: self.basis.read_position };
-            transaction.add_permitted_write(PreparedWrite { key: self.key.clone(), value, basis })?;
+            let version = transaction.add_permitted_write(PreparedWrite { key: self.key.clone(), value, basis })?;
+            conflict_versions.extend(self.is_conflict.then_some(version));
             summary.write_count += 1;
         }
         crate::action::declare_overwrites(transaction, [self.key.as_str()])

@@ -148,7 +148,9 @@ fn growing_guard_forgets_no_commit_spend_or_refusal_of_a_long_offline_period() {
     world.get_store(WATCH).put("rule", "changed").unwrap();
     let build_action = |index: usize| match index {
         ..PURCHASE_COUNT => build_purchase(&index.to_string(), 10),
-        _ if index % 3 == 0 => Action { reads: vec![stale_read.clone()], ..Action::new(index.to_string(), "timer") },
+        _ if index.is_multiple_of(3) => {
+            Action { reads: vec![stale_read.clone()], ..Action::new(index.to_string(), "timer") }
+        }
         _ => Action::new(index.to_string(), "timer"),
     };
     let action_count = GuardState::MAX_ENTRY_COUNT + 500;

@@ -251,6 +251,11 @@ pub(super) fn recheck_commit(
     }
     let mut related = RelatedWrites::load(view, id.device, relations)?;
     related.own.extend(commit.get_write_versions());
+    if crate::restore::ReturnedWrite::may_exist(view)?
+        && let Some(record) = super::get_record(view, id)?
+    {
+        related.own.extend(record.list_written_versions(view, id)?);
+    }
     // The commit has checked what the dependencies' writes had superseded.
     check_reads_and_grant(view, &policy, reads, &related, (id.device, &[]))
 }
@@ -266,8 +271,20 @@ pub(super) fn find_changed_state(
     submission: &Submission,
     submitter: DeviceId,
 ) -> Result<Option<Cause>> {
+    find_foreign_change(view, policy, submission, submitter, &[])
+}
+
+/// As [`find_changed_state`], for an action whose lost commit has made `own_writes`.
+pub(super) fn find_foreign_change(
+    view: &mut dyn ItemView,
+    policy: &KindPolicy,
+    submission: &Submission,
+    submitter: DeviceId,
+    own_writes: &[crate::Version],
+) -> Result<Option<Cause>> {
     let relations = &submission.extension.relations;
-    let related = RelatedWrites::load(view, submitter, relations)?;
+    let mut related = RelatedWrites::load(view, submitter, relations)?;
+    related.own.extend(own_writes);
     check_reads_and_grant(view, policy, &submission.reads, &related, (submitter, &relations.depends_on))
 }
 

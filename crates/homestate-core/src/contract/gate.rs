@@ -7,15 +7,18 @@ use super::{
     ActionId, ActionRecord, Attempt, Cause, Charge, Commit, Consistency, ContestState, Decision, Executor, GateReply,
     Outcome, Permit, Predecessors, Reason, Relations, Spend, Submission, Transition,
     approval::{StoredVerdict, await_approval},
-    checks::{PolicyEvaluation, build_expiry_cause, find_changed_state, find_current_principal, find_flagged_reads},
+    checks::{PolicyEvaluation, build_expiry_cause, find_current_principal, find_flagged_reads, find_foreign_change},
     erasure::{clear_refusal, find_logged_erasure_cause},
     get_lost_commit,
     group::evaluate_group,
     hold::{self, Condition, Content, IndexEntry, PlannedHold},
-    log_gap, outbox,
+    log_gap,
+    lost_report::build_refusal,
+    outbox,
     permit::request_permit,
     relations::{Readiness, RelatedWrites, check_dependencies},
     resume::find_queued_reply,
+    returned_writes::find_returned_writes,
     success_writes::{find_pending_predecessors, store_success_writes},
     suspension::find_suspension,
     sync_wait::{SyncWaits, WaitingAction},
@@ -24,7 +27,7 @@ use super::{
     write_record,
 };
 use crate::{
-    DeviceId, Error, Position, Principal, Result,
+    DeviceId, Error, Position, Principal, Result, Version,
     escrow::{self, ChargeId, Debit},
     model::{
         idempotency::{build_idempotency_key, find_duplicate, take_idempotency_key},
@@ -139,6 +142,8 @@ pub(super) struct Evaluation<'a> {
     pub is_stored: bool,
     /// Its commit has the outcome `unknown`. See [`log_gap`].
     pub may_repeat_webhook: bool,
+    /// See [`find_returned_writes`]. In a group they are those of every action.
+    pub returned_writes: Vec<Version>,
 }
 
 /// Decides or holds an action. `context` attributes user writes to its submitter.
@@ -248,6 +253,7 @@ impl<'a> Evaluation<'a> {
         Ok(Self {
             input,
             listed_versions,
+            returned_writes: find_returned_writes(context.transaction, input, submitted_at_ms)?,
             record,
             expires_at_ms,
             submitted_at_ms,
@@ -281,7 +287,7 @@ impl<'a> Evaluation<'a> {
             let condition = Condition::for_suspension(&cause)?;
             return hold(cause, condition);
         }
-        // Whatever the action's class is now: the policy may have changed since the lost commit.
+        // Whatever the action's class is now: the policy may have changed since the lost commit. See `build_refusal`.
         if get_lost_commit(context.transaction, id)?.is_some() {
             let detail = "the action committed before the device's store was restored, which lost its record";
             return refuse(Cause::new(Reason::Duplicate, detail));
@@ -337,7 +343,9 @@ impl<'a> Evaluation<'a> {
         if let Some(cause) = find_duplicate(context.transaction, submission)? {
             return refuse(cause);
         }
-        if let Some(cause) = find_changed_state(context.transaction, &terms.policy, submission, id.device)? {
+        if let Some(cause) =
+            find_foreign_change(context.transaction, &terms.policy, submission, id.device, &self.returned_writes)?
+        {
             return refuse(cause);
         }
         if let Some(rule) = terms.policy.approval.as_ref().filter(|_| self.needs_approval)
@@ -384,12 +392,10 @@ impl<'a> Evaluation<'a> {
         store_success_writes(context.transaction, id, submission)?;
         let mut writes = resolve_listed_writes(context.transaction, submission, &submission.writes)?;
         Predecessors::extend_bases(context.transaction, id, &mut writes)?;
-        if let relations = &submission.extension.relations
-            && !relations.is_empty()
-        {
-            RelatedWrites::load(context.transaction, id.device, relations)?
-                .extend_bases(context.transaction, &mut writes)?;
-        }
+        let mut related = RelatedWrites::load(context.transaction, id.device, &submission.extension.relations)?;
+        related.own.extend(&self.returned_writes);
+        related.extend_bases(context.transaction, &mut writes)?;
+        self.record.details.earlier_writes.extend(self.returned_writes.iter().map(|version| (*version, 1)));
         let replacements = Replacements::collect(context.transaction, &writes)?;
         let writes = apply_submitted_writes(context.transaction, submission.cursor, writes)?;
         self.record.details.replacements = replacements.for_versions(writes);
@@ -413,6 +419,10 @@ impl<'a> Evaluation<'a> {
         position: Position,
     ) -> Result<()> {
         let GateInput { id, content: Content { submission, .. }, .. } = self.input;
+        let transition = match transition {
+            Transition::Refuse(cause) => build_refusal(context.transaction, id, &self.record, cause)?,
+            other => other,
+        };
         self.record.decide(transition, position, context.now_ms)?;
         let has_open_outcome = self.record.get_commit().is_some_and(Commit::is_pending);
         if has_open_outcome && self.may_repeat_webhook {

@@ -1,7 +1,8 @@
 //! Reports on [lost commits](crate::model::lost). They have an item of their own, because a peer may still deliver the record.
 
 use super::{
-    ActionId, ActionRecord, ActionStatus, Commit, Decision, Outcome, PreparedReport, get_record,
+    ActionId, ActionRecord, ActionStatus, Cause, Commit, Consistency, Decision, Executor, Fingerprint, Outcome,
+    PreparedReport, Transition, get_lost_commit, get_record,
     lost_spend::{LOST_SPEND_PREFIX, UnknownSpends, get_lost_charge},
     outcome::{apply_credit, credit_action},
     write_record,
@@ -24,6 +25,33 @@ fn read_reports(view: &mut dyn ItemView, id: &ActionId) -> Result<ActionRecord> 
         commit.charge = get_lost_charge(view, id)?;
     }
     Ok(record)
+}
+
+/// Returns the transition that refuses the held `record` of `id` for `cause`. If that action has a lost commit, it has run, so the
+/// transition restores that commit instead.
+pub(super) fn build_refusal(
+    view: &mut dyn ItemView,
+    id: &ActionId,
+    record: &ActionRecord,
+    cause: Cause,
+) -> Result<Transition> {
+    let lost = get_lost_commit(view, id)?.filter(|lost| {
+        // The gate's commit and a device's differ in this hash.
+        let mut expected = Fingerprint::from_hash(&id.request_id, &record.content_hash);
+        expected.request_hash = lost.request_hash;
+        *lost == expected
+    });
+    let Some(lost) = lost else { return Ok(Transition::Refuse(cause)) };
+    let charge = get_lost_charge(view, id)?;
+    let class = match charge {
+        _ if lost.is_gate_commit(&id.request_id) => Consistency::Gated,
+        Some(_) => Consistency::Escrow,
+        None => Consistency::Local,
+    };
+    let is_cancel_requested = matches!(&record.decision, Decision::Held(hold) if hold.is_cancel_requested);
+    // Only a report can tell what became of it, as of a device's effect.
+    let (executor, outcome) = (Executor::Device, Some(Outcome::Unknown));
+    Ok(Transition::Commit(Commit { class, executor, outcome, charge, is_cancel_requested, ..Commit::default() }.into()))
 }
 
 pub fn get_lost_commit_status(view: &mut dyn ItemView, id: &ActionId, kind: &str) -> Result<ActionStatus> {

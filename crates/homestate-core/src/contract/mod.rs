@@ -26,6 +26,7 @@ mod relations;
 pub mod repetition;
 mod restore;
 mod resume;
+mod returned_writes;
 mod success_writes;
 mod suspension;
 mod sync_wait;

@@ -239,6 +239,7 @@ pub(super) fn cancel_action(
         record.decision.apply(Transition::Cancel)?;
         return hold_action(context, &id, record, cause, entry);
     }
+    record.decision.apply(Transition::Cancel)?;
     let record = refuse_action(context, &id, record, Cause::new(Reason::Cancelled, ""))?;
     Ok(GateReply::Decided { record, permit: Permit::None })
 }
@@ -280,7 +281,8 @@ fn store_refusal(
     cause: Cause,
 ) -> Result<ActionRecord> {
     let position = context.transaction.get_knowledge()?.cursor.position;
-    record.decide(Transition::Refuse(cause), position, context.now_ms)?;
+    let transition = super::lost_report::build_refusal(context.transaction, id, &record, cause)?;
+    record.decide(transition, position, context.now_ms)?;
     write_record(context.transaction, id, &record)?;
     delete_hold_items(context, id).map(|()| record)
 }

@@ -12,7 +12,10 @@ use bytes::Bytes;
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
-use super::{RestoreId, SkippedWrites, copied::COPIED_PREFIX, get_restore_id, get_state, list_incomplete_reports};
+use super::{
+    RestoreId, SkippedWrites, copied::COPIED_PREFIX, get_copy_version, get_restore_id, get_state,
+    list_incomplete_reports, may_be_copy_version,
+};
 use crate::{
     ActorId, DeviceId, Position, Result, Version,
     batch::{Batch, BatchBuilder, WriteHeader},
@@ -49,9 +52,40 @@ pub struct ReportExtent {
     pub dropped_versions: Vec<Version>,
 }
 
-/// Reports whether `key` is that of an erasure's or a copy's record. Without those the reported values could return wrongly.
+/// Reports whether `key` is that of an erasure's or a copy's record, or of a [`ReturnedWrite`]. Without those the reported values
+/// could return wrongly.
 pub fn is_reported_record(key: &str) -> bool {
-    key.starts_with(erasure::RECORD_PREFIX) || key.starts_with(COPIED_PREFIX)
+    [erasure::RECORD_PREFIX, COPIED_PREFIX, ReturnedWrite::KEY_PREFIX].iter().any(|prefix| key.starts_with(prefix))
+}
+
+/// The original version of a write that the gate made for an action, and that a leaf has returned without the action's record.
+#[derive(Serialize, Deserialize)]
+pub struct ReturnedWrite(pub Version);
+
+impl SystemValue for ReturnedWrite {}
+
+impl ReturnedWrite {
+    const KEY_PREFIX: &str = SystemKey::ReturnedWrite.get_prefix();
+
+    /// A write and its copy have the same key.
+    fn build_key(version: Version) -> String {
+        let copy = if may_be_copy_version(version) { version } else { get_copy_version(version) };
+        format!("{}{:016x}", Self::KEY_PREFIX, copy.actor.0)
+    }
+
+    pub fn save(&self, transaction: &mut dyn Transaction) -> Result<()> {
+        system::write_value(transaction, &Self::build_key(self.0), self)
+    }
+
+    /// If this is false, [`Self::find_original`] finds nothing.
+    pub fn may_exist(view: &mut dyn ItemView) -> Result<bool> {
+        view.may_have_items(Self::KEY_PREFIX)
+    }
+
+    /// Returns `None` unless `version` is such a write or its copy.
+    pub fn find_original(view: &mut dyn ItemView, version: Version) -> Result<Option<Version>> {
+        Ok(system::read_first_value(view, &Self::build_key(version))?.map(|Self(original)| original))
+    }
 }
 
 /// The writes that a leaf had seen and no longer showed. The writes that superseded them may be lost.

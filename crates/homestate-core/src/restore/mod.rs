@@ -35,8 +35,8 @@ pub use self::{
     incomplete::{list_incomplete_reports, record_incomplete_report},
     last_change::LastChange,
     leaf_reports::{
-        LeafReportBuilder, LeafReportPart, ReportExtent, StagedLeaves, StagedWritesRequest, SupersededWrites,
-        has_predecessors, is_reported_record, list_leaf_blockers,
+        LeafReportBuilder, LeafReportPart, ReportExtent, ReturnedWrite, StagedLeaves, StagedWritesRequest,
+        SupersededWrites, has_predecessors, is_reported_record, list_leaf_blockers,
     },
     overwritten::OverwrittenWrites,
     repaired::FormerKnowledge,

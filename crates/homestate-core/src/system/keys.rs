@@ -223,6 +223,8 @@ declare_system_keys! {
     SkippedWrites = "skipped", Both, Household, ByValue;
     /// The versions under which repairs have copied a write.
     CopiedWrite = "copied", Both, Household, ByValue;
+    /// That a leaf has returned a write of the gate for another device.
+    ReturnedWrite = "returned", Authority, Household, First;
     /// The fingerprint of a commit whose record a restore has lost.
     LostCommit = "lost", Both, Household, First;
     /// The reports on such a commit.

@@ -15,8 +15,8 @@ use homestate_core::{
     knowledge::VersionVector,
     membership,
     restore::{
-        SkippedWrites, StagedWritesRequest, SupersededWrites, get_copy_version, has_predecessors, is_reported_record,
-        list_leaf_blockers, may_be_copy_version, record_copy,
+        ReturnedWrite, SkippedWrites, StagedWritesRequest, SupersededWrites, get_copy_version, has_predecessors,
+        is_reported_record, list_leaf_blockers, may_be_copy_version, record_copy,
     },
     sync::get_seen,
     system::{self, is_system_key},
@@ -122,6 +122,14 @@ impl DecodedReport {
         self.staged.extent.is_some() && self.lists_version(version) && self.staged.superseded.prefixes.covers(key)
     }
 
+    /// Reports whether the gate of the lost log made the user write `header` for an action of a device.
+    fn is_gate_write(&self, header: &WriteHeader<'_>) -> bool {
+        let actor = header.version.actor.get_cloud_actor(header.device);
+        header.device != DeviceId::CLOUD
+            && !is_system_key(header.key)
+            && self.was_positioned(Version { actor, sequence: 1 })
+    }
+
     /// Reports whether the leaf had the write `version` of the user key `key` by `author`.
     pub fn has_received(&self, key: &str, version: Version, author: DeviceId) -> bool {
         self.staged.superseded.prefixes.covers(key)
@@ -136,6 +144,13 @@ impl DecodedReport {
             && prefixes.covers(key)
             && !self.was_positioned(version)
     }
+}
+
+struct SelectedWrites {
+    batch: Batch,
+    /// The originals of the copies that need a record.
+    copied_versions: Vec<Version>,
+    returned_writes: Vec<ReturnedWrite>,
 }
 
 #[derive(Debug)]
@@ -256,7 +271,7 @@ impl LeafMerge {
         })
     }
 
-    /// Returns the writes of `batch` that the log lacks, and the versions of those whose copies need a record.
+    /// Returns the writes of `batch` that the log lacks.
     ///
     /// Another device's write is copied if the log lacks a predecessor. Under its own version it would make the earlier writes
     /// of its actor duplicates, and a store that reports later may have those.
@@ -266,7 +281,7 @@ impl LeafMerge {
         pass: Pass,
         report_index: usize,
         batch: &Batch,
-    ) -> Result<Option<(Batch, Vec<Version>)>> {
+    ) -> Result<Option<SelectedWrites>> {
         let report = &self.reports[report_index];
         let is_selected = |header: &WriteHeader<'_>| {
             self.find_pass(report, header) == pass
@@ -279,6 +294,7 @@ impl LeafMerge {
             (get_seen(overlay, &batch.versions.iter_last_versions().collect())?, SkippedWrites::load(overlay)?);
         let (mut selected, mut copied_versions, mut predecessors) = (BatchBuilder::default(), Vec::new(), Vec::new());
         let (erasures, mut substitute_markers) = (ReportErasures::load(overlay, report)?, Vec::new());
+        let mut returned_writes = Vec::new();
         batch.visit_writes(|entry, value| {
             let header @ WriteHeader { version, key, .. } = &entry.header;
             if !is_selected(header)
@@ -316,12 +332,19 @@ impl LeafMerge {
                 selected.push(&copy, value);
                 copied_versions.extend((pass != Pass::Records).then_some(*version));
             }
+            returned_writes.extend(
+                (pass == Pass::ReceivedWrites && report.is_gate_write(header)).then_some(ReturnedWrite(*version)),
+            );
             predecessors.extend(header.supersedes.iter().flat_map(|&version| [version, get_copy_version(version)]));
             Ok::<_, Error>(())
         })?;
         self.predecessors.extend(predecessors);
         self.substitute_markers.extend(substitute_markers);
-        Ok((!selected.is_empty()).then(|| (selected.finish(), copied_versions)))
+        Ok((!selected.is_empty()).then(|| SelectedWrites {
+            batch: selected.finish(),
+            copied_versions,
+            returned_writes,
+        }))
     }
 
     /// Retires the superseded versions of the items that `batch` of `leaf` writes. The round must be empty.
@@ -401,7 +424,7 @@ impl Evaluator<'_> {
             }
             if pass == Pass::Retirements {
                 merge.retire_superseded(&mut self.overlay, principal.device, &batch)?;
-            } else if let Some((batch, copied_versions)) =
+            } else if let Some(SelectedWrites { batch, copied_versions, returned_writes }) =
                 merge.select_writes(&mut self.overlay, pass, index, &batch)?
             {
                 let positioned = match pass {
@@ -412,6 +435,7 @@ impl Evaluator<'_> {
                     break;
                 }
                 self.overlay.run_transaction(DeviceId::CLOUD, |overlay| {
+                    returned_writes.iter().try_for_each(|write| write.save(overlay))?;
                     copied_versions
                         .into_iter()
                         .try_for_each(|original| record_copy(overlay, original, get_copy_version(original)))

@@ -6,6 +6,7 @@ mod erasure_order;
 mod lost_cursor;
 mod peers;
 mod received_writes;
+mod returned_commits;
 mod staged_reports;
 mod subscriptions;
 

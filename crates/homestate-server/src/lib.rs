@@ -41,6 +41,7 @@ mod outbox;
 mod proxy_protocol;
 mod public_addresses;
 mod rate_limit;
+mod restart;
 mod server;
 mod service_api;
 mod settings;

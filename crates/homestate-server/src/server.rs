@@ -8,6 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use futures::FutureExt;
 use homestate_consensus::{Clock, ClusterMap, Consensus, SystemClock, set_time_slice};
 use homestate_executor::{Executor, run_blocking};
 use homestate_net::{Connector, Protocol};
@@ -33,7 +34,7 @@ use crate::{
     outbox,
     proxy_protocol::{ClientListener, PROXY_PORT_OFFSET},
     public_addresses::PublicAddresses,
-    settings,
+    restart, settings,
     state_machine::StorageStateMachine,
     test_controls::ActiveTestControls,
     trust::{self, Trust},
@@ -67,34 +68,43 @@ pub fn run_server(mut config: Config, secrets: NodeSecrets) -> Result<()> {
         .build()?;
     let result = runtime.block_on(run_node(config, secrets, worker_count));
     runtime.shutdown_background();
-    result
+    if result? { Err(restart::restart_process()) } else { Ok(()) }
 }
 
-async fn run_node(config: Config, secrets: NodeSecrets, worker_count: usize) -> Result<()> {
+/// Returns whether the node must start again.
+async fn run_node(config: Config, secrets: NodeSecrets, worker_count: usize) -> Result<bool> {
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     // With a handler, a write past the file size limit fails as on a full disk, and does not kill the process.
     let _file_size_signal = signal(SignalKind::from_raw(libc::SIGXFSZ))?;
     let (node, listeners) = start_node(config, secrets, worker_count)?;
     tracing::info!(node = node.get_id(), address = node.config.node.device_address, "the node has started");
+    let mut is_restarting = false;
     tokio::select! {
         _ = interrupt.recv() => {}
         _ = terminate.recv() => {}
+        () = restart::wait_for_failed_sync(&node.storage) => {
+            tracing::error!("restarting the node after a failed disk sync");
+            is_restarting = true;
+        }
         () = node.consensus.wait_until_stopped() => bail!("consensus stopped after a fatal error; see the log"),
         () = node.supervisor.wait_for_panic() => bail!("a task of the node panicked; see the log"),
     }
     tracing::info!("waiting for the load balancer and for running webhooks; a second signal skips that");
     tokio::select! {
-        _ = interrupt.recv() => {}
-        _ = terminate.recv() => {}
+        _ = interrupt.recv() => is_restarting = false,
+        _ = terminate.recv() => is_restarting = false,
         _ = futures::future::join(node.health.leave_load_balancer(), node.outbox.drain_attempts()) => {}
     }
     tracing::info!("handing over leadership");
     node.consensus.shut_down().await;
     drop(listeners);
     tokio::time::sleep(SESSION_CLOSE_DELAY).await;
-    node.storage.checkpoint()?;
+    is_restarting &= interrupt.recv().now_or_never().or(terminate.recv().now_or_never()).is_none();
+    if !is_restarting {
+        node.storage.checkpoint()?;
+    }
     tracing::info!("the node has stopped");
-    Ok(())
+    Ok(is_restarting)
 }
 
 /// Applies the checks of a node's start to the values in `config`, and to the files of its webhooks.
@@ -143,6 +153,7 @@ fn start_node(config: Config, secrets: NodeSecrets, worker_count: usize) -> Resu
         cache_bytes: config.storage.cache_bytes,
         max_open_files: config.storage.max_open_files,
         reserve_bytes: config.storage.reserve_bytes,
+        is_replicated: config.cluster.replication_factor > 1,
         run_blocking: |operation| run_blocking(operation),
         ..StorageOptions::default()
     };

@@ -163,6 +163,7 @@ impl Node {
     pub(crate) fn checkpoint(&self) -> Result<()> {
         let writer = &mut *self.writer.lock();
         let result = self.write_checkpoint(writer);
+        self.has_failed_sync.fetch_or(matches!(result, Err(StorageError::SyncFailed(_))), Ordering::Relaxed);
         if result.is_err() && self.is_out_of_space() {
             // The checkpoint may need the space of the removed households. After a crash each is damaged, until the
             // Raft log or a snapshot removes it again.

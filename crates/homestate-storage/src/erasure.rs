@@ -51,7 +51,8 @@ impl Storage {
         let has_events = self.clear_events(id.shard)? && self.clear_events(id.shard)?;
         self.checkpoint()?;
         let is_affected = |other: HouseholdId| other == id || (other.shard == id.shard && is_event_segment(other));
-        Ok(!has_events && !is_due() && !self.node.is_damaged(id) && !self.node.writer.lock().has_cleanup(is_affected))
+        let is_damaged = self.node.is_damaged(id) || self.node.has_damaged_catalog();
+        Ok(!has_events && !is_due() && !is_damaged && !self.node.writer.lock().has_cleanup(is_affected))
     }
 
     /// Drops the events of deleted households and deleted scopes from the feed of `shard`. The others keep their offsets.

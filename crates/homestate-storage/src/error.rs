@@ -23,7 +23,7 @@ pub enum StorageError {
     #[error("another process has opened {path}")]
     Locked { path: PathBuf },
     /// After a failed sync the kernel may have discarded written data, so only a restart is safe.
-    #[error("a disk sync failed earlier ({0}); restart the node to replay the Raft log")]
+    #[error("a disk sync failed earlier ({0}); a restart of the node replays the Raft log")]
     SyncFailed(String),
     #[error("household {0} was deleted or replaced on this node")]
     HouseholdRemoved(HouseholdId),

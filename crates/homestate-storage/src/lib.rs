@@ -29,6 +29,7 @@ mod format;
 mod household;
 mod idle_checks;
 mod index;
+mod lost_catalog;
 mod maintenance;
 mod options;
 mod outbox_index;

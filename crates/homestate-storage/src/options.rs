@@ -50,6 +50,8 @@ pub struct StorageOptions {
     pub min_filtered_write_count: u64,
     /// The highest rate at which all files are verified, again and again.
     pub scrub_bytes_per_second: u64,
+    /// Other nodes have the shards too, so a damaged catalog is replaced by an empty one. Otherwise it fails the opening.
+    pub is_replicated: bool,
     /// Wraps every wait of a reader, for example in `tokio::task::block_in_place`. Calls may nest.
     pub run_blocking: RunBlocking,
     pub file_system: Arc<dyn FileSystem>,
@@ -81,6 +83,7 @@ impl Default for StorageOptions {
             max_read_bytes: usize::MAX,
             min_filtered_write_count: 256,
             scrub_bytes_per_second: 4 << 20,
+            is_replicated: false,
             run_blocking: run_directly,
             file_system: Arc::new(SystemFileSystem::default()),
         }

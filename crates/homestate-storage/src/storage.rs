@@ -6,7 +6,7 @@ use std::{
     path::Path,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::Duration,
 };
@@ -25,11 +25,9 @@ use crate::{
     checkpoint::Writer,
     error::PathContext,
     event_log::OpenEvents,
-    format::{
-        catalog::{Catalog, LogState},
-        catalog_file::{CATALOG_FILE_NAME, CatalogFile, recover_catalog},
-    },
+    format::catalog::LogState,
     household::{Household, HouseholdState},
+    lost_catalog::open_catalog,
     maintenance::Job,
     outbox_index::OutboxIndex,
     shard_record::ShardRecord,
@@ -62,6 +60,7 @@ pub(crate) struct Node {
     /// Raised after each change that a checkpoint must record.
     pub change_count: AtomicU64,
     pub committed_change_count: AtomicU64,
+    pub has_failed_sync: AtomicBool,
     /// What the running imports have yet to write.
     pub incoming_bytes: AtomicU64,
     /// The inodes that the running imports have claimed.
@@ -171,7 +170,7 @@ impl Storage {
         let households_directory = directory.join("households");
         households_directory.create_directories().with_path(&households_directory)?;
         let lock_file = lock_directory(directory)?;
-        let catalog = read_or_create_catalog(directory, &households_directory)?;
+        let catalog = open_catalog(directory, &households_directory, &options)?;
         let shards = catalog.into_iter().map(|(number, entry)| {
             let households = entry.households.into_values().map(Household::new);
             (number, Shard::new(entry.applied_index, entry.applied_index, households, entry.record, entry.outbox_index))
@@ -185,6 +184,7 @@ impl Storage {
             erased_shards: Mutex::default(),
             change_count: AtomicU64::new(0),
             committed_change_count: AtomicU64::new(0),
+            has_failed_sync: AtomicBool::new(false),
             incoming_bytes: AtomicU64::new(0),
             incoming_inode_count: AtomicU64::new(0),
             claim_lock: Mutex::default(),
@@ -306,6 +306,11 @@ impl Storage {
     /// Reports whether the last background write failed, for example on a full disk. It is retried.
     pub fn is_write_failing(&self) -> bool {
         self.node.signals.has_write_failure()
+    }
+
+    /// Reports whether a sync of household files has failed, after which no checkpoint succeeds until a restart.
+    pub fn has_failed_sync(&self) -> bool {
+        self.node.has_failed_sync.load(Ordering::Relaxed)
     }
 
     pub fn get_cache_bytes(&self) -> usize {
@@ -544,17 +549,4 @@ fn lock_directory(directory: &Location) -> Result<File> {
         }
     }
     Err(StorageError::Locked { path: directory.to_path_buf() })
-}
-
-fn read_or_create_catalog(directory: &Location, households_directory: &Location) -> Result<Catalog> {
-    if let Some(catalog) = recover_catalog(directory)? {
-        return Ok(catalog);
-    }
-    if !households_directory.list_directory().with_path(households_directory)?.is_empty() {
-        return Err(StorageError::build_corrupt(&directory.join(CATALOG_FILE_NAME), "the file is missing"));
-    }
-    CatalogFile::create(directory, &[])?;
-    let parent = directory.join("..");
-    parent.sync_directory().with_path(&parent)?;
-    Ok(Catalog::new())
 }

@@ -225,6 +225,28 @@ fn a_damaged_or_newer_catalog_is_refused_and_no_data_is_deleted() {
 }
 
 #[test]
+fn replicated_node_replaces_a_damaged_catalog_and_keeps_its_files_until_a_peer_has_sent_data() {
+    for damage in [|path| fs::remove_file(path), |path| fs::write(path, b"garbage")] {
+        let directory = TempDir::new().unwrap();
+        drop(create_household(directory.path()));
+        let file_bytes = get_household_file_bytes(directory.path());
+        damage(directory.path().join("catalog")).unwrap();
+        let open = || Storage::open(directory.path(), StorageOptions { is_replicated: true, ..build_manual_options() });
+        for _ in 0..2 {
+            let storage = open().unwrap();
+            assert!(storage.list_shards().is_empty() && !storage.clear_erased_writes(HOUSEHOLD).unwrap());
+            assert_eq!(get_household_file_bytes(directory.path()), file_bytes);
+        }
+        let storage = open().unwrap();
+        storage.advance(SHARD, 1);
+        storage.checkpoint().unwrap();
+        drop(storage);
+        assert!(open().unwrap().clear_erased_writes(HOUSEHOLD).unwrap());
+        assert_eq!(get_household_file_bytes(directory.path()), 0);
+    }
+}
+
+#[test]
 fn a_directory_has_one_owner() {
     let directory = TempDir::new().unwrap();
     let _storage = Storage::open(directory.path(), build_manual_options()).unwrap();

@@ -30,7 +30,8 @@ fn damage_values(directory: &Path) -> usize {
     copy_count
 }
 
-async fn check_rebuild(damaged_directory: &str) {
+/// `damage` gets the data directory of the stopped node.
+async fn check_rebuild(damage: impl FnOnce(&Path)) -> Cluster {
     let mut cluster = Cluster::start_with(|options| options.shard_count = Some(1)).await;
     let household = cluster.create_household().await;
     let mut client = cluster.connect(1, household, 1).await;
@@ -45,7 +46,7 @@ async fn check_rebuild(damaged_directory: &str) {
     cluster.processes.signal_node(DAMAGED_NODE, libc::SIGTERM).unwrap();
     wait_until("the node has stopped", async || !cluster.processes.reap_exited().unwrap().is_empty()).await;
     let data_directory = cluster.processes.get_directory().get_data_directory(DAMAGED_NODE);
-    assert!(damage_values(&data_directory.join(damaged_directory)) > 0);
+    damage(&data_directory);
 
     cluster.processes.start_node(DAMAGED_NODE).unwrap();
     let admin = cluster.processes.build_admin_client().unwrap();
@@ -62,16 +63,31 @@ async fn check_rebuild(damaged_directory: &str) {
     cluster.processes.kill_node(2).unwrap();
     wait_until("a write commits", async || cluster.connect(1, household, 1).await.put("d", "fourth").await.is_ok())
         .await;
+    cluster
+}
+
+#[tokio::test]
+async fn node_whose_catalog_is_damaged_is_rebuilt_and_deletes_its_old_files() {
+    let mut old_paths = Vec::new();
+    let _cluster = check_rebuild(|directory| {
+        let households = fs::read_dir(directory.join("storage/households")).unwrap();
+        old_paths
+            .extend(households.map(|entry| entry.unwrap().path()).chain([directory.join("storage/catalog.corrupt")]));
+        let file = fs::File::options().write(true).open(directory.join("storage/catalog")).unwrap();
+        file.set_len(file.metadata().unwrap().len() - 1).unwrap();
+    })
+    .await;
+    wait_until("the old files are deleted", async || old_paths.iter().all(|path| !path.exists())).await;
 }
 
 #[tokio::test]
 async fn damaged_household_file_is_never_served_and_is_rebuilt() {
-    check_rebuild("storage").await;
+    check_rebuild(|directory| assert!(damage_values(&directory.join("storage")) > 0)).await;
 }
 
 #[tokio::test]
 async fn node_whose_wal_is_damaged_catches_up_and_votes_again() {
-    check_rebuild("wal").await;
+    check_rebuild(|directory| assert!(damage_values(&directory.join("wal")) > 0)).await;
 }
 
 #[tokio::test]

@@ -5,6 +5,7 @@ mod backup;
 mod connections;
 mod corruption;
 mod devices;
+mod disk_errors;
 mod effects;
 mod escrow;
 mod fixture;

@@ -2,7 +2,7 @@
 //!
 //! The replica keeps its log, its vote and its leadership meanwhile, so damage costs the shard no quorum, and
 //! replicas that are damaged in different parts repair each other. The damaged node pulls one chunk at a time.
-//! A node that has no room for the copy hands over its leaderships until the part is repaired.
+//! A node that cannot store the copy hands over its leaderships until the part is repaired.
 //!
 //! The state machine records the part's changes from the start of a repair. The copy must be at least that new, and
 //! is installed only once this replica has applied as much, so the recorded changes bring it up to date.
@@ -13,7 +13,7 @@ use bytes::Bytes;
 
 use super::{
     Message, Output, RepairChunk, RepairRequest, Task, TaskResult, context::Context, replica::Replica,
-    replicas::Replicas, snapshot::SnapshotReceiver, transit::MAX_TRANSIT_MS,
+    replicas::Replicas, snapshot::SnapshotReceiver, successor::select_successor, transit::MAX_TRANSIT_MS,
 };
 use crate::{NodeId, NodeState, ReplicaId, ShardId};
 
@@ -70,7 +70,7 @@ struct Attempts {
     count: usize,
     next_ms: u64,
     expiry_count: u32,
-    /// The disk had no room for the copy at some attempt.
+    /// The disk had no room for the copy at some attempt, or failed to store it.
     was_refused: bool,
     /// The members whose own copy is damaged or absent, with the time of their last answer.
     damaged_sources: BTreeMap<NodeId, u64>,
@@ -142,6 +142,12 @@ impl Repairs {
     pub fn has_repair_failed(&self, shard: ShardId, part: u64, replicas: &Replicas, context: &Context) -> bool {
         let running = self.incoming.values().find(|running| (running.shard, running.part) == (shard, part));
         if running.is_some_and(|running| running.offset > 0) {
+            return false;
+        }
+        // The next leader may have the part intact.
+        let is_leaving =
+            |replica: &Replica| replica.leadership.is_none() || select_successor(replica, &[], context).is_some();
+        if !context.accepts_leadership() && replicas.get(&shard).is_some_and(is_leaving) {
             return false;
         }
         let source_count = replicas.get(&shard).map_or(0, |replica| list_sources(replica, context).len());
@@ -371,7 +377,8 @@ impl Repairs {
                 self.close_repair(transfer_id, context);
                 return self.start_repairs(receiver, replicas, context);
             }
-            (TaskResult::TransferRefused { .. }, ..) => {
+            (TaskResult::TransferRefused { .. }, ..)
+            | (TaskResult::TransferFailed { .. }, Phase::Writing { .. }, _) => {
                 self.attempts.entry((shard, part)).or_default().was_refused = true;
                 return self.close_repair(transfer_id, context);
             }

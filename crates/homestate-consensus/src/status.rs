@@ -148,17 +148,29 @@ fn compute_min_map_versions(map: &ClusterMap, reports: &BTreeMap<NodeId, &NodeRe
     let members_version = map.nodes.keys().filter(|node| !revoked_nodes.contains(node)).map(get_version).min();
     // The replica with the highest term knows the only leader that can commit. A later one gets its quorum's map.
     let mut newest = BTreeMap::<ShardId, &ReplicaStatus>::new();
+    let mut holders = BTreeSet::new();
     let get_rank =
         |replica: &&ReplicaStatus| (replica.term, replica.role == ReplicaRole::Leader, replica.applied_index);
-    for replica in reports.values().flat_map(|report| &report.replicas) {
+    for (node, replica) in
+        reports.iter().flat_map(|(node, report)| report.replicas.iter().map(move |replica| (*node, replica)))
+    {
+        holders.insert((replica.shard, node));
         let known = newest.entry(replica.shard).or_insert(replica);
         *known = std::cmp::max_by_key(*known, replica, get_rank);
     }
+    let layout = map.get_layout();
     let get_group_version = |shard: ShardId| {
         let replica = newest.get(&shard)?;
-        let mut versions: Vec<_> = replica.voters.iter().map(get_version).collect();
-        versions.sort_unstable();
-        let quorum_version = *versions.iter().rev().nth(versions.len() / 2)?;
+        let get_quorum_version = |nodes: &[NodeId]| {
+            let get_holder_version =
+                |node: &NodeId| if holders.contains(&(shard, *node)) { get_version(node) } else { 0 };
+            let mut versions: Vec<_> = nodes.iter().map(get_holder_version).collect();
+            versions.sort_unstable();
+            versions.iter().rev().nth(versions.len() / 2).copied()
+        };
+        // The voters of a replica that does not lead may be outdated, and the group may have moved to its targets.
+        let nodes = if replica.role == ReplicaRole::Leader { &replica.voters } else { layout.get_targets(shard) };
+        let quorum_version = get_quorum_version(&replica.voters).min(get_quorum_version(nodes))?;
         Some(replica.leader.iter().map(get_version).fold(quorum_version, u64::min))
     };
     (0..map.shard_count).map(|shard| get_group_version(shard).max(members_version).unwrap_or(0)).collect()

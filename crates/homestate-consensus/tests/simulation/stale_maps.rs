@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use homestate_consensus::{
-    ClusterChange, METADATA_SHARD, NodeId, Options, ShardId,
+    ClusterChange, ClusterStatus, METADATA_SHARD, NodeId, Options, ShardId,
     node::{Message, Request},
     simulation::{Disk, World, build_node_info},
 };
@@ -127,4 +127,23 @@ fn map_counts_for_a_shard_only_once_its_quorum_keeps_it_through_a_power_loss() {
     assert!(world.get_status().min_map_versions[shard as usize] < version);
     world.run_for(10_000);
     assert!(world.get_status().min_map_versions[shard as usize] >= version);
+}
+
+#[test]
+fn map_does_not_count_for_a_partitioned_shard_through_the_voters_of_an_old_disk() {
+    let mut world = World::start(1, 3, 1, Options::default());
+    let old_disk = world.machines[&1].disk.copy_durable_state();
+    for node in 1..=3 {
+        world.start_node(node + 3);
+        for change in [ClusterChange::AddNode(build_node_info(node + 3)), ClusterChange::DrainNode(node)] {
+            world.call(node, Request::ChangeCluster(change)).unwrap();
+        }
+        world.wait_until_settled();
+    }
+    let mut reports = world.build_reports();
+    reports.retain(|report| report.node <= 3);
+    (1..=6).for_each(|node| world.kill_node(node));
+    world.restart_with_disk(1, &old_disk);
+    reports[0].replicas = vec![world.get_replica(1, 0).unwrap()];
+    assert_eq!(*ClusterStatus::from_reports(&world.map, &reports).min_map_versions, [0]);
 }

@@ -247,12 +247,22 @@ pub async fn reissue_node(ReissueArgs { target, host, api_hosts }: ReissueArgs) 
 }
 
 pub async fn revoke_node(RevokeArgs { target: NodeArgs { cluster, node }, force }: RevokeArgs) -> Result<Output> {
-    cluster.open_directory()?.revoke_node(node, force).await?;
+    let mut directory = cluster.open_directory()?;
+    directory.revoke_node(node, force).await?;
+    let status = directory.build_admin_client()?.exclude_node(node).get_cluster_status().await?;
+    let unreached = status.nodes.iter().filter(|other| !other.up && !other.revoked && other.id != node);
+    let unreached_nodes: Vec<_> = unreached.map(|other| other.id).collect();
+    let refusal = match unreached_nodes.is_empty() {
+        true => format!("Every node refuses node {node}"),
+        false => format!(
+            "Every reachable node refuses node {node}. Nodes {unreached_nodes:?} may accept it until they reach one of those"
+        ),
+    };
     let text = format!(
-        "Every node refuses node {node}. If it was stolen, run `replace-device-issuer`, rotate both tokens and change \
-         the webhook secrets. Then replace or remove it."
+        "{refusal}. If it was stolen, run `replace-device-issuer`, rotate both tokens and change the webhook secrets. \
+         Then replace or remove it."
     );
-    Ok(Output::new(&json!({ "node": node }), text))
+    Ok(Output::new(&json!({ "node": node, "unreached_nodes": unreached_nodes }), text))
 }
 
 async fn start_drain(client: &AdminClient, node: NodeId) -> Result<Done> {

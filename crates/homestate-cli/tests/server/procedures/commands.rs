@@ -290,6 +290,21 @@ async fn directory_drops_a_node_whose_revocation_is_unconfirmed() {
 }
 
 #[tokio::test]
+async fn forced_revocation_names_the_nodes_that_it_has_not_reached() {
+    let cluster = start_nodes(6, 12).await;
+    let partitioned_nodes = Vec::from_iter(find_shard_quorum(&cluster).await);
+    expect_success("cluster add-node", cluster.get_path()).await;
+    partition_nodes(&cluster, &partitioned_nodes).await;
+    wait_until("the revocation succeeds", async || {
+        let (exit_code, document) = cluster.run_command("cluster revoke-node --node 7 --force").await;
+        let is_named = |node: &NodeId| document["unreached_nodes"].as_array().unwrap().contains(&(*node).into());
+        assert!(exit_code != 0 || partitioned_nodes.iter().all(is_named), "{document}");
+        exit_code == 0
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn rotation_drops_the_nodes_that_another_copy_of_the_directory_has_revoked() {
     let cluster = Cluster::start().await;
     let commands = ["cluster rotate-token admin", "cluster replace-device-issuer"];

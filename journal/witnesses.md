@@ -86,7 +86,7 @@ Devices that were reconnecting with a backlog waited up to 17 s in these runs, w
 | Idle | 12.6 s | 1,139 s | 1,767, 3,802 and 5,528 ms |
 | Normal | 12.8 s | 126 s | 530, 1,943 and 2,743 ms |
 
-**Two empty disks in one zone.** At a load average of 310 the first restart preceded the demotions, in both runs of another pair. Those shards stalled, so they had not caught up when their full replica and their witness in one zone were emptied. Two of four voters were then gone, and the zone's return did not help. That is beyond the bound of one disk, but 0.3.0 had one replica in that zone and survived it. `restore --stalled-shards` ended such a stall in 9 s with every confirmed write. A sweep of the first crash from 0.9 to 2.1 s after the loss, on 3 to 6 simulated nodes, stalled for good in 15 of 140 runs with two empty disks, and in none of 4,725 with one old or empty disk. Letting two empty voters of four abstain, as one of two does, was not tried.
+**Two empty disks in one zone.** At a load average of 310 the first restart preceded the demotions, in both runs of another pair. Those shards stalled, so they had not caught up when their full replica and their witness in one zone were emptied. Two of four voters were then gone, and the zone's return did not help. That is beyond the bound of one disk, but 0.3.0 had one replica in that zone and survived it. `restore --stalled-shards` ended such a stall in 9 s with every confirmed write. A sweep of the first crash from 0.9 to 2.1 s after the loss, on 3 to 6 simulated nodes, stalled for good in 15 of 140 runs with two empty disks, and in none of 4,725 with one old or empty disk. Since 0.5.0 [two empty voters of four abstain](bugs/k56-two-empty-voters-of-four.md).
 
 ## Repair
 

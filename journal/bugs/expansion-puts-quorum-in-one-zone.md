@@ -10,4 +10,4 @@
 
 **Test.** In the consensus simulation, `growth_keeps_each_shard_in_three_zones_while_only_one_new_node_runs`, which failed without the fix.
 
-**Cost and limits.** Between the promotion and the removal a shard has four voters, two of them in one zone. The loss of that zone then stalls it, but loses nothing.
+**Cost and limits.** Between the promotion and the removal a shard has four voters, two of them in one zone. The loss of that zone stalled it until 0.5.0, which has [swaps](k57-zone-loss-stalls-move.md).

@@ -5,10 +5,8 @@ known issues, and `../bugs/` the limits of each fix.
 
 ## Cluster and nodes
 - Indexing and a list hold all of a household's unindexed keys in memory. Under CPU load those [exceeded a tail's 8 MiB](../bugs/export-keeps-keys-in-memory.md) several times over (seen with keys of 1,000 bytes).
-- `added_node_gets_the_targets_and_one_without_them_leads_nothing` once timed out on a loaded machine, while it waited for a healthy cluster with settled leaders. A [race for its ports](../bugs/added-node-ports-are-unreserved.md) is fixed, but was not shown to be the cause.
 - Once a cluster stayed unhealthy for 60 s after a node's pause during `move-archive`. In 174 moves between directories under load, with pauses of 0.4 to 16 s, it was healthy within 0.3 s of their end.
 - A metadata leader of fd4c218 counts `added_shards` toward its 64 KiB of records, so thousands of unstarted shards could make it refuse a setting. Two runs with 2,500 beside a dead node refused none, but did not establish which node led.
-- Seen by a model tester: garbage in the WAL's `format` file stops a node's start, and causes no rejoin.
 
 ## Backup and restore
 - A conflict can have a replaced value twice if both the lost and the restored log have flagged a forbidden write, and its author has since overwritten that (1 of 6 orders of the reports, on the real programs). Nothing is lost, the flag is right, and the replicas agree.
@@ -33,7 +31,6 @@ known issues, and `../bugs/` the limits of each fix.
 ## Seen in the simulator
 A change can shift a seed's schedule. The [journal](../simulator.md#the-first-seeds-of-040) has the runs.
 - `contested` missed a write of a copied device in seed 2000020173, which no longer reproduces it. The fix for seed 45 may cover it.
-- Seed 2100000776 stalled while only a witness had the entries that a full voter needed to repair the other. A full voter now retains them, but still truncates them if its disk is full or one of them is damaged. No witness then takes over to replicate them.
 - The checker may report a copy that sends an offline action, if a peer had repaired its original without a loss. A history has no event for that repair.
 
 ## Missing tests

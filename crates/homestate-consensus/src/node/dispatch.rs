@@ -105,6 +105,17 @@ impl Node {
                 &mut self.context,
             ),
             Message::StartWitness(header) => self.receive_witness_start(from, *header),
+            Message::StartLearner(header) => self.receive_learner_start(from, *header),
+            Message::RelayRequest { shard, term, recipient, index } => {
+                if let Some(local) = self.replicas.get(&shard) {
+                    local.send_committed_entries(from, term, recipient, index, &mut self.context);
+                }
+            }
+            Message::RelayEntries { shard, term, recipient, previous, entries } => {
+                self.replicas.update(shard, &mut self.context, |local, context| {
+                    local.relay_entries(term, recipient, previous, entries, context)
+                });
+            }
             Message::CopiedIndex { shard, member, index } => {
                 if let Some(local) = self.replicas.get_mut(&shard).filter(|local| local.id == member) {
                     local.copied_index = local.copied_index.max(index);

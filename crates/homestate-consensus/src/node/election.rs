@@ -3,11 +3,10 @@
 //! A follower forgets its leader when that node becomes unreachable, restarts, or stops listing the shard.
 //! Voters then campaign in placement order, so that split votes are rare and the preferred node usually wins.
 //! Pre-votes need a majority that has forgotten the leader, so one node's false suspicion changes nothing.
-//!
-//! Each of two voters holds every committed entry. So if one has lost its replica, its node *abstains*, and the other wins
-//! alone, in order to send it a snapshot.
 
-use super::{LogPosition, Message, RaftMessage, RaftMessageKind, adapter::Role, context::Context, replica::Replica};
+use super::{
+    Message, RaftMessage, RaftMessageKind, abstention::Abstentions, adapter::Role, context::Context, replica::Replica,
+};
 use crate::{NodeId, ReplicaId};
 
 /// Pre-votes are retried at every tick this many times, and after that at the peer timeout.
@@ -27,6 +26,7 @@ pub(super) struct Election {
     early_request: Option<(u64, RaftMessage)>,
     /// The last leader, if it became unreachable and this replica has followed no other since.
     pub lost_leader: Option<NodeId>,
+    pub abstentions: Abstentions,
 }
 
 /// The reachable voters that campaign before this replica.
@@ -150,32 +150,6 @@ impl Replica {
             }
         }
         true
-    }
-
-    /// The node of `request.to` does not have that replica.
-    pub fn receive_abstention(&mut self, request: RaftMessage, context: &mut Context) {
-        let (kind, term) = match self.raft.get_role() {
-            Role::PreCandidate if request.kind == RaftMessageKind::PreVote => {
-                (RaftMessageKind::PreVoteReply, self.get_term() + 1)
-            }
-            Role::Candidate if request.kind == RaftMessageKind::Vote => (RaftMessageKind::VoteReply, self.get_term()),
-            _ => return,
-        };
-        let voters = &self.membership.voters;
-        let is_current = (request.from, request.term, request.position) == (self.id, term, self.get_last_position());
-        if !is_current || voters.len() != 2 || !voters.contains(&request.to) || !self.may_campaign() {
-            return;
-        }
-        let latest_voters = self.get_latest_voters();
-        if latest_voters == voters || !latest_voters.contains(&self.id) {
-            let (from, to, commit) = (request.to, self.id, LogPosition::default());
-            return self.step_raft(RaftMessage { kind, from, to, commit, ..request }, context);
-        }
-        // The absent voter may have committed this change, after which the new voters can elect without this replica. No
-        // leader can replace an entry of either of two voters, so it counts as committed.
-        let position = self.raft.get_log().memberships.back().expect("the latest voters are in the log").position;
-        self.raft.commit_position(position);
-        self.step_down(self.get_term(), context);
     }
 
     pub fn receive_vote_request(&mut self, request: RaftMessage, context: &mut Context) {

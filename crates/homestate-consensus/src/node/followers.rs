@@ -42,6 +42,8 @@ pub(super) struct Follower {
     pub has_replied: bool,
     /// For a witness: when its starting position may be sent again.
     pub next_start_ms: u64,
+    /// The first index of the last [relay](super::relay) request, and when that may be repeated.
+    pub relay_request: (u64, u64),
     pub confirmed_round: u64,
     /// While entries are unacknowledged: the matched index, and when it was first observed.
     stall: Option<(u64, u64)>,

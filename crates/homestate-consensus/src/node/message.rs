@@ -178,6 +178,22 @@ pub enum Message {
     RepairSourceDamaged {
         transfer_id: u64,
     },
+    /// Creates the learner of a takeover with an empty log.
+    StartLearner(Box<SnapshotHeader>),
+    /// The leader asks a witness for the committed entries from `index` on, which `recipient` lacks.
+    RelayRequest {
+        shard: ShardId,
+        term: u64,
+        recipient: ReplicaId,
+        index: u64,
+    },
+    RelayEntries {
+        shard: ShardId,
+        term: u64,
+        recipient: ReplicaId,
+        previous: LogPosition,
+        entries: Vec<LogEntry>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -315,6 +331,7 @@ impl Message {
     pub(super) fn get_payload_bytes(&self) -> usize {
         match self {
             Self::Raft(message) => message.get_payload_bytes(),
+            Self::RelayEntries { entries, .. } => entries.iter().map(|entry| entry.data.len()).sum(),
             Self::SnapshotChunk { data, .. } | Self::RepairChunk(RepairChunk { data, .. }) => data.len(),
             _ => 0,
         }

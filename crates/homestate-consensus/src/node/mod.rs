@@ -4,6 +4,7 @@
 //! The inputs are packets, requests, ticks, and completions of WAL writes and tasks. The same seed and inputs
 //! produce the same outputs.
 
+mod abstention;
 mod adapter;
 mod admission;
 mod balancer;
@@ -30,6 +31,7 @@ mod planner;
 mod reconfiguration;
 mod recovery;
 mod recreation;
+mod relay;
 mod repair;
 mod replica;
 mod replicas;

@@ -94,15 +94,21 @@ impl<'a> MembershipPlanner<'a> {
                 && self.may_remove_voter(*voter, 2)
                 && self.keeps_quorum(*voter, |other| self.replica.can_member_append(other, self.context))
         };
-        let demoted = membership.voters.iter().copied().find(is_demotable);
+        // The demotion of any other voter must first end a swap, which takes a majority of all voters.
+        let swapped = membership.get_swap().into_iter().flat_map(|(joining, leaving)| [leaving, joining]);
+        let demoted = swapped.chain(membership.voters.iter().copied()).find(is_demotable);
         let demotion = demoted.map(|voter| match membership.is_witness(voter) {
             true => MembershipChange::Remove(voter),
             false => MembershipChange::Demote(voter),
         });
-        if demoted.is_some() && membership.voters.len() > TOLERANT_VOTER_COUNT {
-            return demotion;
-        }
         let ready_witness = witness_learners().find(|witness| self.replica.is_member_ready(*witness));
+        if demoted.is_some() && membership.voters.len() > TOLERANT_VOTER_COUNT {
+            // The second witness goes first, or two voters of one zone would be a quorum in between.
+            let is_second = membership.voters.len() == TOLERANT_VOTER_COUNT + 1
+                && membership.iter_full_voters().count() == TOLERANT_VOTER_COUNT
+                && self.needs_witnesses();
+            return ready_witness.filter(|_| is_second).map(MembershipChange::Promote).or(demotion);
+        }
         let is_late = demoted.is_some_and(|voter| self.is_unreachable_for(voter.get_node(), WITNESS_TIMEOUT_COUNT));
         let awaits_witness = witness_learners().next().is_some() && !is_late;
         (ready_witness.filter(|_| self.needs_witnesses()).map(MembershipChange::Promote))
@@ -185,7 +191,7 @@ impl<'a> MembershipPlanner<'a> {
         }
         let is_useful = |learner: ReplicaId| self.is_target(learner) || full_count < self.targets.len();
         if let Some(learner) = full_learners().find(|learner| is_ready(*learner) && is_useful(*learner)) {
-            return Some(MembershipChange::Promote(learner));
+            return Some(self.plan_promotion(learner));
         }
         let is_addable = |node: &&NodeId| membership.find_member(**node).is_none() && self.is_heard(**node);
         if let Some(node) = self.targets.iter().find(is_addable) {
@@ -196,6 +202,20 @@ impl<'a> MembershipPlanner<'a> {
         self.find_removable_witness(|witness| self.is_target(witness) && !is_building).map(MembershipChange::Remove)
     }
 
+    /// A promotion that makes a voter surplus, and their number even, starts a swap.
+    fn plan_promotion(&self, joining: ReplicaId) -> MembershipChange {
+        let promoted = self.membership.apply_change(MembershipChange::Promote(joining), self.membership.position);
+        let is_swap = promoted.voters.len() > TOLERANT_VOTER_COUNT
+            && promoted.voters.len().is_multiple_of(2)
+            && promoted.iter_full_voters().count() == promoted.voters.len();
+        let surplus = MembershipPlanner { membership: &promoted, ..*self }.list_surplus_voters().into_iter();
+        let leaving = surplus.filter(|voter| is_swap && *voter != joining);
+        match leaving.min_by_key(|voter| (self.replica.is_member_ready(*voter), *voter == self.replica.id)) {
+            Some(leaving) => MembershipChange::Swap { joining, leaving },
+            None => MembershipChange::Promote(joining),
+        }
+    }
+
     fn find_removable_witness(&self, is_selected: impl Fn(ReplicaId) -> bool) -> Option<ReplicaId> {
         let voters = &self.membership.voters;
         let is_removable =
@@ -204,6 +224,7 @@ impl<'a> MembershipPlanner<'a> {
     }
 
     /// The full voters of which one must leave: those that are no targets, in the region and zone with the most full voters.
+    /// A swap has already chosen among them.
     pub fn list_surplus_voters(&self) -> Vec<ReplicaId> {
         let voters = || self.membership.iter_full_voters();
         if voters().count() <= self.targets.len() {
@@ -216,7 +237,8 @@ impl<'a> MembershipPlanner<'a> {
         };
         let surplus = || voters().filter(|voter| !self.is_target(*voter));
         let highest_count = surplus().map(count_domain_voters).max();
-        surplus().filter(|voter| Some(count_domain_voters(*voter)) == highest_count).collect()
+        let candidates: Vec<_> = surplus().filter(|voter| Some(count_domain_voters(*voter)) == highest_count).collect();
+        self.membership.leaving_voter.filter(|voter| candidates.contains(voter)).map_or(candidates, |voter| vec![voter])
     }
 
     /// Removes a member that the log can no longer catch up, if at least two full voters remain and all voters are current.

@@ -20,17 +20,6 @@ impl Replica {
         &logged.filter(|logged| logged.version > self.membership.version).unwrap_or(&self.membership).voters
     }
 
-    /// On a leader: whether an absent voter is rebuilt under its id, because nothing commits without it. During a change to
-    /// two voters the third must hold that change, which shows that no later leader has committed anything.
-    pub fn rebuilds_absent_voter(&self) -> bool {
-        let (voters, latest_voters) = (&self.membership.voters, self.get_latest_voters());
-        let is_current = |id| {
-            self.raft.get_progress(id).is_some_and(|progress| progress.matched_index == self.raft.get_last_index())
-        };
-        voters.len() == 2
-            || latest_voters.len() == 2 && voters.iter().all(|id| latest_voters.contains(id) || is_current(*id))
-    }
-
     fn may_change_membership(&self) -> bool {
         self.is_ready_leader()
             && self.leadership.as_ref().is_some_and(|leadership| leadership.transfer.is_none())
@@ -116,10 +105,17 @@ impl Replica {
     }
 
     fn propose_membership(&mut self, change: MembershipChange) {
-        tracing::debug!(shard = self.shard, ?change, "changing the membership");
         let position = self.raft.get_next_position();
-        let data = encode_payload(&self.membership.apply_change(change, position));
-        self.raft.append_entries(vec![LogEntry { position, is_membership: true, data }]);
+        let (current, next) = (&self.membership, self.membership.apply_change(change, position));
+        // Without a ready majority, a further voter or the end of a swap would only make a stall longer.
+        let raises_quorum = current.voters.len() > 2
+            && (next.voters.len() > current.voters.len()
+                || next.voters == current.voters && next.leaving_voter != current.leaving_voter);
+        if raises_quorum && !current.has_majority(|voter| self.is_member_ready(voter)) {
+            return;
+        }
+        tracing::debug!(shard = self.shard, membership = ?next, "changing the membership");
+        self.raft.append_entries(vec![LogEntry { position, is_membership: true, data: encode_payload(&next) }]);
         self.update_commit_rule();
     }
 

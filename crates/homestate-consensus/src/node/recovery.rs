@@ -7,8 +7,8 @@
 //! already voted in, and supports no candidate whose log is behind the most advanced one heard: the *log floor*.
 //!
 //! A sole voter may have added others since its disk was copied, so it waits for its learners and the shard's targets.
-//! So does one of two voters whose partner has lost its disk and is no target: that node would not have been rebuilt, so
-//! its loss may be older than this replica's rollback.
+//! So does a voter if half of the voters [abstain](super::abstention), and one of those is no target: that node would not
+//! have been rebuilt, so its loss may be older than this replica's rollback.
 //!
 //! The floor may include an entry that was never synced and is later lost. So a replica that is still behind it
 //! and has no leader queries again, and replaces the floor.
@@ -96,8 +96,7 @@ fn list_voter_sets<'a>(states: &[&'a ReplicaState]) -> Vec<&'a [ReplicaId]> {
     let committed = committed.expect("the replica's own state is included");
     let most_advanced = states.iter().max_by_key(|state| state.last_position).expect("not empty");
     let pending = most_advanced.pending_memberships.iter().filter(|pending| pending.version > committed.version);
-    let get_sets = |membership: &'a Membership| [&membership.voters[..], &membership.previous_voters[..]];
-    [committed].into_iter().chain(pending).flat_map(get_sets).filter(|voters| !voters.is_empty()).collect()
+    [committed].into_iter().chain(pending).flat_map(Membership::iter_voter_sets).collect()
 }
 
 /// The other nodes that a sole voter with `state` may have promoted since, if its map is current.
@@ -109,12 +108,16 @@ fn list_possible_voters(shard: ShardId, state: &ReplicaState, context: &mut Cont
 }
 
 impl QueryRound {
-    /// Returns the node of the second of two `voters`, if it has answered and does not know of that replica.
-    fn find_absent_partner(&self, own_id: ReplicaId, voters: &[ReplicaId]) -> Option<NodeId> {
-        let partner =
-            voters.iter().find(|voter| **voter != own_id).filter(|_| voters.len() == 2 && voters.contains(&own_id))?;
-        let version = self.replies.get(&partner.get_node())?.as_ref().map(|state| state.membership.version);
-        (version < Some(partner.get_membership_version())).then_some(partner.get_node())
+    /// Returns the nodes of `voters` that have answered and do not know of their replicas, if those are half of them.
+    fn list_absent_half(&self, own_id: ReplicaId, voters: &[ReplicaId]) -> Vec<NodeId> {
+        let is_absent = |voter: &&ReplicaId| {
+            let reply = self.replies.get(&voter.get_node()).filter(|_| **voter != own_id);
+            reply.is_some_and(|state| {
+                state.as_ref().map(|state| state.membership.version) < Some(voter.get_membership_version())
+            })
+        };
+        let nodes: Vec<_> = voters.iter().filter(is_absent).map(|voter| voter.get_node()).collect();
+        if voters.contains(&own_id) && 2 * nodes.len() == voters.len() { nodes } else { Vec::new() }
     }
 
     fn intersects_every_quorum(&self, voters: &[ReplicaId], own_node: NodeId, is_new_group: bool) -> bool {
@@ -172,9 +175,9 @@ impl Replica {
         let mut queried: BTreeSet<_> = voter_sets.concat().iter().map(|voter| voter.get_node()).collect();
         let is_sole_voter =
             !self.recovery.is_recreated && voter_sets[0] == [self.id] && context.map.replication_factor > 1;
-        let absent_partner = round.find_absent_partner(self.id, voter_sets[0]);
+        let absent_nodes = round.list_absent_half(self.id, voter_sets[0]);
         let is_unconfirmed =
-            is_sole_voter || absent_partner.is_some_and(|node| !context.get_targets(self.shard).contains(&node));
+            is_sole_voter || absent_nodes.iter().any(|node| !context.get_targets(self.shard).contains(node));
         let possible_voters =
             if is_unconfirmed { list_possible_voters(self.shard, &own_state, context) } else { Vec::new() };
         queried.extend(&possible_voters);
@@ -185,7 +188,7 @@ impl Replica {
         let is_covered = voter_sets.iter().all(|voters| round.intersects_every_quorum(voters, context.node, term == 0))
             && voter_sets.iter().all(has_all_replies)
             && possible_voters.iter().all(|node| round.replies.contains_key(node))
-            && !((is_sole_voter || absent_partner.is_some()) && context.peers.has_later_map(context.map.version));
+            && !((is_sole_voter || !absent_nodes.is_empty()) && context.peers.has_later_map(context.map.version));
         // A former voter may not be monitored, so a node counts as silent unless it has been heard.
         let is_silent = |node: NodeId| context.peers.get_uptime_ms(node, context.get_now_ms()).is_none();
         let is_overridden = self.recovery.is_disk_confirmed

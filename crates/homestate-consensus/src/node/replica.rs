@@ -219,7 +219,9 @@ impl Replica {
             RaftMessageKind::PreVote | RaftMessageKind::Vote => self.receive_vote_request(message, context),
             RaftMessageKind::TimeoutNow if !self.may_campaign() => {}
             RaftMessageKind::TimeoutNow if !context.accepts_leadership() && !self.membership.is_witness(from) => {}
-            RaftMessageKind::TimeoutNow | RaftMessageKind::PreVoteReply | RaftMessageKind::VoteReply => {
+            RaftMessageKind::TimeoutNow => self.step_raft(message, context),
+            RaftMessageKind::PreVoteReply | RaftMessageKind::VoteReply => {
+                self.record_learner_vote(&message, context);
                 self.step_raft(message, context);
             }
         }

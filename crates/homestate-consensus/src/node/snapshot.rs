@@ -284,6 +284,19 @@ impl Node {
         }
     }
 
+    /// The replica starts with an empty log, so the node must have no data of the shard.
+    pub(super) fn receive_learner_start(&mut self, sender: NodeId, header: SnapshotHeader) {
+        let (shard, replicas) = (header.shard, &self.replicas);
+        let is_empty = (shard == METADATA_SHARD || shard < replicas.scanned_shard_count)
+            && !replicas.contains_key(&shard)
+            && !replicas.tombstones.contains_key(&shard)
+            && !replicas.orphans.contains(&shard)
+            && !self.snapshot_receiver.is_receiving(shard);
+        if is_empty && header.position == LogPosition::default() && may_install(&header, sender, &self.context) {
+            self.install_replica(header);
+        }
+    }
+
     /// Completes each installation whose own checkpoint failed, once a later one has succeeded.
     pub(super) fn complete_durable_installations(&mut self, get_durable_index: &dyn Fn(ShardId) -> u64) {
         let awaiting = self.snapshot_receiver.incoming.values().filter(|incoming| incoming.is_awaiting_durability);

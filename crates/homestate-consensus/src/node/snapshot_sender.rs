@@ -170,6 +170,9 @@ impl SnapshotSender {
         let has_slot = self.outgoing.values().filter(is_running).count() < context.options.max_snapshot_count;
         let Some(replica) = replicas.get_mut(&shard).filter(|replica| !replica.is_witness) else { return };
         self.update_offers(replica, context);
+        if damaged_parts.is_none() {
+            replica.request_truncated_entries(context);
+        }
         let recipient = find_snapshot_recipient(replica, self, context);
         let Some((recipient, damaged_parts)) = recipient.filter(|_| has_slot).zip(damaged_parts) else { return };
         tracing::info!(shard, recipient = recipient.get_node(), "sending a snapshot");

@@ -6,10 +6,15 @@
 //!
 //! It cannot be automatic. The silent voter misses the commits, and takes the other voter's answer for complete when that
 //! one returns with an old or empty disk. So it counts as the group's one old disk until it has caught up.
+//!
+//! A learner that has lost its disk gets an empty replica under its id, which recovers and votes as an old disk does. Its
+//! abstention is not enough, because both voters may be confirmed and get one.
 
 use std::borrow::Cow;
 
-use super::{Membership, context::Context, membership::MembershipChange, replica::Replica};
+use super::{
+    LogPosition, Membership, Message, SnapshotHeader, context::Context, membership::MembershipChange, replica::Replica,
+};
 use crate::ReplicaId;
 
 /// It is not stored, so a restart ends it.
@@ -36,6 +41,11 @@ impl Replica {
     fn iter_current_memberships(&self) -> impl Iterator<Item = &Membership> {
         let logged = self.raft.get_log().memberships.iter();
         [&self.membership].into_iter().chain(logged.filter(|logged| logged.version > self.membership.version))
+    }
+
+    /// The [voter sets](Membership::iter_voter_sets) of the applied membership and of the later ones in the log.
+    pub fn iter_voter_sets(&self) -> impl Iterator<Item = &[ReplicaId]> {
+        self.iter_current_memberships().flat_map(Membership::iter_voter_sets)
     }
 
     /// All current memberships must have the same three full members, so that no two replicas count different ones.
@@ -70,6 +80,16 @@ impl Replica {
             self.set_takeover(takeover, context);
         }
         takeover.is_some()
+    }
+
+    /// `learner` has abstained. It is left alone if it may have been a voter, and so may have committed without this replica.
+    pub fn start_absent_learner(&self, learner: ReplicaId, context: &mut Context) {
+        let voters = &self.membership.voters;
+        let is_stable = self.iter_voter_sets().all(|set| set == voters);
+        if is_stable && voters.contains(&self.id) && self.takeover.is_some_and(|takeover| takeover.learner == learner) {
+            let header = SnapshotHeader::new(self, 0, learner, LogPosition::default(), 0, context);
+            context.send(learner.get_node(), Message::StartLearner(Box::new(header)));
+        }
     }
 
     /// Call it when a membership was applied, before `raft` gets that.

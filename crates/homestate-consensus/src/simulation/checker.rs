@@ -35,7 +35,9 @@ pub(super) fn check_residency(map: &ClusterMap, recipient: NodeId, packet: &Pack
     for message in &packet.messages {
         let shard = match message {
             Message::Raft(message) => message.shard,
-            Message::SnapshotChunk { header, .. } | Message::StartWitness(header) => header.shard,
+            Message::SnapshotChunk { header, .. } | Message::StartWitness(header) | Message::StartLearner(header) => {
+                header.shard
+            }
             _ => continue,
         };
         let is_allowed = |node| map.get_placements().get_rule(shard).allows_node(node);

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, hash::Hasher, ops::Range, panic};
 
 use homestate_consensus::{
-    ClusterMap, Options, Priority,
+    ClusterChange, ClusterMap, METADATA_SHARD, Options, Priority,
     node::Request,
     simulation::{
         Checker, Disk, Network, World, build_node_info, degrade_network, end_faults, generate_world, inject_fault,
@@ -148,6 +148,88 @@ fn run_takeover_seed(seed: u64) -> World {
     world
 }
 
+/// One zone of three is lost. The survivors crash and lose links, and once in each epoch a second zone loses both disks.
+fn run_empty_zone_seed(seed: u64) -> World {
+    let options = Options { repair_delay_ms: u64::MAX, ..generate_world(seed).options };
+    let mut world = World::start(seed, 6, 2, options);
+    for _ in 0..4 {
+        [2, 5].into_iter().for_each(|node| world.cut_power(node));
+        world.run_for(2_000);
+        let victims = *[[1, 4], [3, 6]].choose(&mut world.random).unwrap();
+        let (mut loss_step, return_step) = (world.random.random_range(0..100), world.random.random_range(0..400));
+        degrade_network(&mut world);
+        for step in 0..400 {
+            submit_load(&mut world);
+            // Until both witnesses vote, the victims may be a majority.
+            let has_two_witnesses = |shard| {
+                crate::outages::get_group(&mut world, shard).is_some_and(|group| {
+                    group.ready_voters.len() == 4 && group.voters.len() == 4 && group.witnesses.len() == 2
+                })
+            };
+            if step == loss_step && ![0, 1, METADATA_SHARD].into_iter().all(has_two_witnesses) {
+                loss_step += 1;
+            } else if step == loss_step {
+                victims.iter().for_each(|victim| world.restart_with_disk(*victim, &Disk::default()));
+            }
+            if step == loss_step + return_step {
+                [2, 5].into_iter().for_each(|node| world.start_node(node));
+            }
+            let [node, other] = [(); 2].map(|()| *[1, 3, 4, 6].choose(&mut world.random).unwrap());
+            match world.random.random_range(0..200) {
+                0 => world.cut_power(node),
+                1 => drop(world.network.blocked.insert((node, other))),
+                2 | 3 => world.network.blocked.clear(),
+                4..=12 => world.start_node(node),
+                _ => {}
+            }
+            let delay_ms = world.random.random_range(0..20);
+            world.run_for(delay_ms);
+        }
+        end_faults(&mut world);
+        world.wait_until_settled();
+        (0..2).for_each(|shard| _ = world.commit_entry(shard, 8));
+        world.check_convergence();
+    }
+    world
+}
+
+/// Nodes are added and drained all the time, while zones fail and one node gets old or empty disks.
+fn run_move_seed(seed: u64) -> World {
+    let mut world = generate_world(seed);
+    let mut backups = BTreeMap::new();
+    for _ in 0..6 {
+        let victim = *world.list_nodes().choose(&mut world.random).unwrap();
+        let drained = *world.map.get_layout().get_targets(0).to_vec().choose(&mut world.random).unwrap();
+        let added = (drained + 2) % 9 + 1;
+        world.start_node(added);
+        for change in [ClusterChange::AddNode(build_node_info(added)), ClusterChange::DrainNode(drained)] {
+            _ = world.call(victim, Request::ChangeCluster(change));
+        }
+        let is_swapping = |world: &mut World| {
+            world.run_for(1);
+            crate::outages::get_group(world, 0).is_some_and(|group| group.voters.len() % 2 == 0)
+        };
+        _ = (0..2_000).any(|_| is_swapping(&mut world));
+        let zone = world.random.random_range(0..3);
+        world.list_nodes().into_iter().filter(|node| node % 3 == zone).for_each(|node| world.isolate_node(node));
+        degrade_network(&mut world);
+        for _ in 0..300 {
+            submit_load(&mut world);
+            if world.random.random_bool(0.05) {
+                inject_fault(&mut world, victim, &mut backups);
+            }
+            let delay_ms = world.random.random_range(0..20);
+            world.run_for(delay_ms);
+        }
+        end_faults(&mut world);
+        world.run_for(11_000);
+        world.wait_until_settled();
+        (0..world.map.shard_count).for_each(|shard| _ = world.commit_entry(shard, 8));
+        world.check_convergence();
+    }
+    world
+}
+
 /// Links are slow for large entries, and disks hang or run short of space. No operator acts when that ends.
 fn run_slow_fault_seed(seed: u64) -> World {
     let mut world = generate_world(seed);
@@ -205,6 +287,16 @@ fn run_slow_fault_seed(seed: u64) -> World {
 fn takeovers_at_any_time_lose_nothing_and_heal() {
     let totals = run_seeds(run_takeover_seed, 0..20);
     assert!(totals[..3].iter().all(|total| *total > 0));
+}
+
+#[test]
+fn empty_zone_during_an_outage_loses_nothing_and_heals() {
+    check_seeds(run_empty_zone_seed, 0..20);
+}
+
+#[test]
+fn zone_faults_during_moves_lose_nothing_and_heal() {
+    check_seeds(run_move_seed, 0..20);
 }
 
 #[test]

@@ -198,3 +198,68 @@ fn confirmation_applies_to_no_later_failure() {
     assert!(world.get_status().stalled_shards.contains(&0));
     heal_and_check(&mut world);
 }
+
+#[test]
+fn confirmed_survivor_replaces_the_lost_voter_with_an_emptied_learner() {
+    for retained_log_bytes in [0, 1 << 20] {
+        for (loses_leader, is_survivor_restarted) in [(false, false), (false, true), (true, false), (true, true)] {
+            let (mut world, [leader, follower, demoted]) =
+                start_world(3, Options { retained_log_bytes, ..Options::default() });
+            world.kill_node(demoted);
+            world.run_for(2_000);
+            world.commit_entry(0, 8);
+            world.run_for(5_000);
+            let (lost, survivor) = if loses_leader { (leader, follower) } else { (follower, leader) };
+            world.cut_power(lost);
+            if is_survivor_restarted {
+                world.cut_power(survivor);
+                world.start_node(survivor);
+            }
+            world.restart_with_disk(demoted, &Disk::default());
+            world.run_for(5_000);
+            assert!(world.get_status().stalled_shards.contains(&0));
+
+            confirm_disks(&mut world, &[survivor, demoted]);
+            assert!(world.commit_entry(0, 8) < 3_000);
+            world.wait_until("no stalled group", 100, |world| world.get_status().stalled_shards.is_empty());
+            heal_and_check(&mut world);
+        }
+    }
+}
+
+#[test]
+fn emptied_learner_that_may_have_been_promoted_replaces_no_lost_voter() {
+    let (mut world, [leader, follower, promoted]) = start_world(3, Options::default());
+    world.set_paused(promoted, true);
+    world.run_for(3_000);
+    let promotion_index = get_group(&mut world, 0).unwrap().last_index + 1;
+    drop_raft_messages(&mut world, follower, move |message| message.commit.index >= promotion_index);
+    world.set_paused(promoted, false);
+    wait_for_group(&mut world, "the promotion", |group| group.voters.contains(&promoted));
+    // Only the leader's disk keeps this entry.
+    world.commit_entry(0, 8);
+    world.cut_power(leader);
+    world.restart_with_disk(promoted, &Disk::default());
+    world.network.message_filter = None;
+    for _ in 0..5 {
+        world.run_for(2_000);
+        confirm_disks(&mut world, &[follower, promoted]);
+    }
+    assert_eq!(world.list_leaders(0), []);
+    heal_and_check(&mut world);
+}
+
+#[test]
+fn confirmation_of_both_voters_beside_an_emptied_learner_loses_nothing() {
+    let (mut world, [leader, follower, demoted]) = start_world(3, Options::default());
+    world.kill_node(demoted);
+    world.run_for(3_000);
+    world.propose(0, world.get_leader(0), 8, Priority::Interactive);
+    world.network.blocked.extend([(leader, follower), (follower, leader)]);
+    world.run_for(1_000);
+    world.restart_with_disk(demoted, &Disk::default());
+    world.run_for(2_000);
+    confirm_disks(&mut world, &[follower, leader]);
+    assert!(world.commit_entry(0, 8) < 3_000);
+    heal_and_check(&mut world);
+}

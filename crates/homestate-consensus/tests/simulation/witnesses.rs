@@ -21,7 +21,7 @@ pub fn start_world(node_count: u64, options: Options) -> (World, [NodeId; 3]) {
 }
 
 /// Returns the leader, the running follower, the dead one and the witnesses, after the loss of the dead one's zone.
-fn start_outage(options: Options) -> (World, [NodeId; 3], Vec<NodeId>) {
+pub fn start_outage(options: Options) -> (World, [NodeId; 3], Vec<NodeId>) {
     let (mut world, nodes @ [.., dead]) = start_world(6, options);
     (1..=6).filter(|node| node % 3 == dead % 3).for_each(|node| world.cut_power(node));
     world.run_for(2_000);
@@ -189,18 +189,6 @@ fn old_or_empty_disk_does_not_vote_before_every_witness_has_answered() {
 }
 
 #[test]
-fn empty_disks_of_a_full_voter_and_a_witness_stall_the_group_also_after_the_outage() {
-    let (mut world, [_, follower, _], witnesses) = start_outage(Options::default());
-    let witness = witnesses.into_iter().find(|node| node % 3 == follower % 3).unwrap();
-    [follower, witness].into_iter().for_each(|node| world.cut_power(node));
-    [follower, witness].into_iter().for_each(|node| world.restart_with_disk(node, &Disk::default()));
-    world.list_nodes().into_iter().for_each(|node| world.start_node(node));
-    world.run_for(20_000);
-    assert_eq!(world.list_leaders(0), []);
-    assert!(world.get_status().stalled_shards.contains(&0));
-}
-
-#[test]
 fn proposals_are_refused_while_the_witnesses_retain_too_much() {
     let (mut world, [_, follower, _], witnesses) =
         start_outage(Options { retained_log_bytes: 20_000, ..Options::default() });
@@ -360,6 +348,27 @@ fn only_full_voter_keeps_its_log_across_a_restart_so_that_the_other_can_repair_i
     world.kill_node(leader);
     world.start_node(leader);
     world.run_for(5_000);
+    world.machines[&leader].disk.state_machine.mark_part_damaged(0, 1);
+    world.start_node(follower);
+    world.wait_until("the repair", 100, |world| {
+        world.machines[&leader].disk.state_machine.get_health().damaged_parts.is_empty()
+    });
+    heal_and_check(&mut world);
+}
+
+#[test]
+fn witnesses_supply_the_entries_that_a_damaged_full_voter_has_truncated() {
+    let options =
+        Options { checkpoint_bytes: 1, retained_log_bytes: 2_000, max_message_bytes: 200, ..Options::default() };
+    let (mut world, [leader, follower, _], _) = start_outage(options);
+    world.cut_power(follower);
+    for length in [100, 100, 100, 5_000] {
+        world.commit_entry(0, length);
+    }
+    world.run_for(5_000);
+    world.machines[&leader].disk.state_machine.set_disk_full(true);
+    world.wait_until("the truncation", 100, |world| world.get_replica(leader, 0).unwrap().log_bytes == 0);
+    world.machines[&leader].disk.state_machine.set_disk_full(false);
     world.machines[&leader].disk.state_machine.mark_part_damaged(0, 1);
     world.start_node(follower);
     world.wait_until("the repair", 100, |world| {

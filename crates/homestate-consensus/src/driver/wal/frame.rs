@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ClusterMap, ReplicaId, ShardId,
-    node::{LegacyMembership, LogEntry, LogPosition, Membership, ReplicaRecord, Tombstone, WalOperation},
+    node::{LegacyMembership, LogEntry, LogPosition, ReplicaRecord, Tombstone, WalOperation},
 };
 
 pub(super) const HEADER_BYTES: usize = 32;
@@ -62,6 +62,26 @@ pub(super) enum Record {
         shard: ShardId,
         index: u64,
     },
+    /// Of format 3. [`decode_record`] converts it.
+    Format3Replica {
+        shard: ShardId,
+        is_reset: bool,
+        replica: ReplicaId,
+        term: u64,
+        vote: u64,
+        commit_index: u64,
+        truncated: LogPosition,
+        membership: LegacyMembership,
+        witnesses: Vec<ReplicaId>,
+    },
+    /// As `Format3Replica`.
+    Format3Tombstone {
+        shard: ShardId,
+        term: u64,
+        commit_position: LogPosition,
+        membership: LegacyMembership,
+        witnesses: Vec<ReplicaId>,
+    },
     Replica {
         shard: ShardId,
         is_reset: bool,
@@ -76,12 +96,32 @@ pub(super) enum Record {
 fn upgrade_record(record: Record) -> Record {
     match record {
         Record::LegacyReplica { shard, is_reset, replica, term, vote, commit_index, truncated, membership } => {
-            let record = ReplicaRecord { replica, term, vote, commit_index, truncated, membership: membership.into() };
+            let membership = membership.upgrade(Vec::new());
+            let record = ReplicaRecord { replica, term, vote, commit_index, truncated, membership };
             Record::Replica { shard, is_reset, record }
         }
         Record::LegacyTombstone { shard, term, membership } => {
-            let membership = Membership::from(membership);
+            let membership = membership.upgrade(Vec::new());
             Record::Tombstone { shard, tombstone: Tombstone { term, commit_position: membership.position, membership } }
+        }
+        Record::Format3Replica {
+            shard,
+            is_reset,
+            replica,
+            term,
+            vote,
+            commit_index,
+            truncated,
+            membership,
+            witnesses,
+        } => {
+            let membership = membership.upgrade(witnesses);
+            let record = ReplicaRecord { replica, term, vote, commit_index, truncated, membership };
+            Record::Replica { shard, is_reset, record }
+        }
+        Record::Format3Tombstone { shard, term, commit_position, membership, witnesses } => {
+            let membership = membership.upgrade(witnesses);
+            Record::Tombstone { shard, tombstone: Tombstone { term, commit_position, membership } }
         }
         current => current,
     }

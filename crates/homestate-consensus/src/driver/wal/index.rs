@@ -87,7 +87,10 @@ impl Index {
             }
             Record::Replica { shard, is_reset: false, ref record } => (shard, record.truncated.index),
             Record::Replica { shard, .. } | Record::Tombstone { shard, .. } => (shard, u64::MAX),
-            Record::LegacyReplica { .. } | Record::LegacyTombstone { .. } => unreachable!("converted when decoded"),
+            Record::LegacyReplica { .. }
+            | Record::LegacyTombstone { .. }
+            | Record::Format3Replica { .. }
+            | Record::Format3Tombstone { .. } => unreachable!("converted when decoded"),
         };
         let ShardIndex { state, entries } = self.shards.entry(shard).or_default();
         while let Some(first) = entries.first_entry().filter(|first| *first.key() <= truncated_index) {

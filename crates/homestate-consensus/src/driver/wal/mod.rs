@@ -40,6 +40,8 @@ pub(crate) const DEFAULT_SEGMENT_BYTES: u64 = 4 << 20;
 const PREALLOCATION_DIVISOR: u64 = 32;
 /// A write is small if this many fit in the preallocated bytes.
 const MIN_PREALLOCATED_WRITE_COUNT: usize = 4;
+/// An idle WAL keeps this fraction of a segment written ahead, so that deletions commit on a disk that another program fills.
+const ROOM_DIVISOR: u64 = 4;
 /// Live entries are relocated only when the segments exceed twice their bytes by this many segments.
 const SLACK_SEGMENT_COUNT: u64 = 8;
 
@@ -111,6 +113,8 @@ pub(crate) struct Wal {
     pool: FilePool,
     /// The segments that start below this frame number are relocated, and their files are not reused.
     erased_number: u64,
+    /// See [`ROOM_DIVISOR`]. A failure suspends that until the next [`Self::set_spare_bytes`].
+    keeps_room: bool,
     _lock: File,
 }
 
@@ -148,6 +152,7 @@ impl Wal {
             next_number,
             pool,
             erased_number: 0,
+            keeps_room: false,
             _lock: lock,
         };
         Ok((wal, stored))
@@ -230,16 +235,43 @@ impl Wal {
     /// Keeps about `byte_count` of written files, so that a log of that size extends none.
     pub fn set_spare_bytes(&mut self, byte_count: u64) {
         self.pool.set_spare_bytes(byte_count);
+        self.keeps_room = true;
     }
 
     pub fn has_work(&self) -> bool {
-        self.pool.has_work() || self.is_erasing()
+        self.pool.has_work() || self.is_erasing() || self.lacks_room()
+    }
+
+    /// The length of the active segment once it has used the room. Beyond `segment_bytes`, that continues in a free file.
+    fn get_room_end(&self) -> Option<u64> {
+        let segment = self.segments.back().filter(|_| self.keeps_room && self.active.is_some())?;
+        Some(segment.length + self.segment_bytes / ROOM_DIVISOR)
+    }
+
+    fn lacks_room(&self) -> bool {
+        self.get_room_end()
+            .is_some_and(|end| self.file_length < end || end > self.segment_bytes && !self.pool.has_free_file())
+    }
+
+    /// Makes one write of zeros, to the active file or to a spare one.
+    fn add_room(&mut self) -> io::Result<()> {
+        let (Some((file, _)), Some(end)) = (&self.active, self.get_room_end()) else { return Ok(()) };
+        if self.file_length >= end {
+            return self.pool.fill_spare_file();
+        }
+        let (offset, mut zeros) = (self.file_length.next_multiple_of(PAGE_BYTES as u64), AlignedBuffer::default());
+        zeros.resize(((self.segment_bytes / PREALLOCATION_DIVISOR) as usize).max(1).next_multiple_of(PAGE_BYTES));
+        file.write_durably_at(&zeros, offset)?;
+        self.file_length = offset + zeros.len() as u64;
+        Ok(())
     }
 
     /// Does a bounded amount of work, and usually none. Call it after each write, and repeatedly while idle.
     pub fn reclaim_space(&mut self, is_idle: bool) -> Result<()> {
         let (freed, deleted) = (self.free_segments(), self.pool.run_step(is_idle));
-        freed.and(deleted).map_err(|error| self.reader.convert_error(error))
+        let filled = if is_idle && self.lacks_room() { self.add_room() } else { Ok(()) };
+        self.keeps_room &= filled.is_ok();
+        freed.and(deleted).and(filled).map_err(|error| self.reader.convert_error(error))
     }
 
     /// Starts to remove every byte that is not live from the directory: entries hold values that were since deleted.

@@ -93,6 +93,10 @@ impl FilePool {
         self.erased_files.extend(self.free_files.drain(..).map(|(id, _)| id));
     }
 
+    pub fn has_free_file(&self) -> bool {
+        !self.free_files.is_empty()
+    }
+
     pub fn has_erased_files(&self) -> bool {
         !self.erased_files.is_empty()
     }
@@ -118,7 +122,7 @@ impl FilePool {
         });
         match deleted {
             Some(id) => self.delete_file(id),
-            None if !has_surplus && is_due(self.change_time, FILL_INTERVAL) => self.fill_spare_file(now),
+            None if !has_surplus && is_due(self.change_time, FILL_INTERVAL) => self.fill_spare_file(),
             None => Ok(()),
         }
     }
@@ -137,7 +141,9 @@ impl FilePool {
         }
     }
 
-    fn fill_spare_file(&mut self, now: SystemTime) -> io::Result<()> {
+    /// Makes one write.
+    pub fn fill_spare_file(&mut self) -> io::Result<()> {
+        let now = self.get_time();
         self.change_time = now;
         let (id, length, zeros) = self.partial_file.get_or_insert_with(|| {
             self.next_file += 1;

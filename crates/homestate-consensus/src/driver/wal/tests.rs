@@ -35,6 +35,7 @@ fn build_membership() -> Membership {
         voters,
         learners: vec![],
         previous_voters: vec![],
+        leaving_voter: None,
         witnesses: vec![],
     }
 }
@@ -230,6 +231,26 @@ fn spare_files_take_a_burst_without_growing_and_are_deleted_when_no_longer_neede
 }
 
 #[test]
+fn idle_wal_keeps_room_for_deletions_on_a_disk_that_another_program_fills() {
+    for initial_count in 1..40 {
+        let file_system = MemoryFileSystem::default();
+        let (mut wal, _) = Wal::open(&file_system.get_location("/wal"), SEGMENT_BYTES).unwrap();
+        let mut append = |index| wal.write_operations(&[build_update(0, 0, index, vec![vec![1; 900].into()])]);
+        (1..=initial_count).for_each(|index| append(index).unwrap());
+        wal.set_spare_bytes(0);
+        while wal.has_work() {
+            wal.reclaim_space(true).unwrap();
+        }
+        file_system.set_full(true);
+        let mut append = |index| wal.write_operations(&[build_update(0, 0, index, vec![vec![1; 900].into()])]);
+        (1..=3).for_each(|offset| append(initial_count + offset).unwrap());
+        drop(wal);
+        let (_, stored) = Wal::open(&file_system.get_location("/wal"), SEGMENT_BYTES).unwrap();
+        assert_eq!(stored.replicas[&0].entries.len() as u64, initial_count + 3);
+    }
+}
+
+#[test]
 fn entries_in_a_spare_file_survive_a_power_loss() {
     let counts = count_entries_after_power_loss(|file_system| {
         let (mut wal, _) = Wal::open(&file_system.get_location("/wal"), SEGMENT_BYTES).unwrap();
@@ -288,10 +309,26 @@ fn records_of_formats_1_and_2_are_decoded() {
 }
 
 #[test]
-fn format_3_is_stable() {
+fn format_3_is_read() {
+    let mut index = super::index::Index::default();
+    // Shard 7 has the witness 5. The tombstone of shard 8 has the commit position (4, 10), and the witness 6.
+    for body in ["06070001010002010200000001010000010501070103000003616263", "070805040a020409010100000106"] {
+        index.apply_frame(0, 0, &parse_hexadecimal(body)).unwrap();
+    }
+    let stored = index.build_stored_state().unwrap();
+    let WalOperation::Update { mut record, .. } = build_update(7, 2, 3, vec!["abc".into()]) else { unreachable!() };
+    record.membership.witnesses = vec![ReplicaId(5)];
+    assert_eq!((&stored.replicas[&7].record, stored.replicas[&7].entries.len()), (&record, 1));
+    let [position, commit_position] = [9, 10].map(|index| LogPosition { term: 4, index });
+    let membership = Membership { version: 2, position, witnesses: vec![ReplicaId(6)], ..build_membership() };
+    assert_eq!(stored.tombstones[&8], Tombstone { term: 5, commit_position, membership });
+}
+
+#[test]
+fn format_4_is_stable() {
     let mut body = Vec::new();
     frame::encode_operation(&build_update(7, 2, 3, vec!["abc".into()]), &mut body);
-    assert_eq!(body, parse_hexadecimal("060700010100020102000000010100000001070103000003616263"));
+    assert_eq!(body, parse_hexadecimal("08070001010002010200000001010000000001070103000003616263"));
     let mut data = vec![0; frame::HEADER_BYTES];
     data.extend(parse_hexadecimal("0007000101000201020000000101000001070103000003616263"));
     frame::write_header(frame::FrameHeader { segment_id: 9, number: 5, oldest_number: 4 }, &mut data);

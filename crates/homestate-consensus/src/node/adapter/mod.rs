@@ -8,14 +8,15 @@
 
 mod convert;
 mod log;
+mod members;
 mod progress;
 mod steady;
 
 use std::{collections::VecDeque, ops::RangeInclusive};
 
 use raft::{
-    RaftState, RawNode, StateRole,
-    eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2, ConfState, HardState},
+    GetEntriesContext, RaftState, RawNode, StateRole, Storage as _,
+    eraftpb::{ConfState, HardState},
 };
 
 pub(super) use self::{
@@ -87,14 +88,16 @@ impl RaftGroup {
             ..raft::Config::new(record.replica.0)
         };
         let (shard, logger) = (log.shard, slog::Logger::root(slog::Discard, slog::o!()));
-        Self {
+        let mut group = Self {
             shard,
             raw: RawNode::new(&config, log, &logger).expect("the configuration and the membership are valid"),
             new_entries: Vec::new(),
             messages: Vec::new(),
             ready_commit_index: record.commit_index,
             unpersisted: VecDeque::new(),
-        }
+        };
+        group.enter_swap(&record.membership);
+        group
     }
 
     /// Calls the library, and takes the entries and messages that it has produced.
@@ -167,6 +170,15 @@ impl RaftGroup {
         LogPosition { term: self.get_log().find_term(index).expect("only committed entries are truncated"), index }
     }
 
+    /// Returns as many committed entries from `first_index` on as fit into a message, and the position before them.
+    pub fn read_committed_entries(&self, first_index: u64) -> Option<(LogPosition, Vec<LogEntry>)> {
+        let (log, index) = (self.get_log(), first_index.checked_sub(1)?);
+        let (end_index, max_bytes) = (self.get_commit_index() + 1, self.raw.raft.max_msg_size);
+        let entries = log.entries(first_index, end_index, max_bytes, GetEntriesContext::empty(false)).ok();
+        let entries = entries.filter(|entries| !entries.is_empty())?.into_iter().map(convert::read_entry);
+        Some((LogPosition { term: log.find_term(index)?, index }, entries.collect()))
+    }
+
     pub fn contains_position(&self, LogPosition { term, index }: LogPosition) -> bool {
         self.raw.raft.raft_log.match_term(index, term)
     }
@@ -237,23 +249,6 @@ impl RaftGroup {
     /// Appends to a follower's log, outside the protocol.
     pub fn force_entry(&mut self, entry: LogEntry) {
         self.store_entries(vec![entry]);
-    }
-
-    /// Additions go first, so that a voter always remains.
-    pub fn change_members(&mut self, previous: &Membership, next: &Membership) {
-        let voters = next.voters.iter().filter(|id| !previous.voters.contains(id));
-        let learners = next.learners.iter().filter(|id| !previous.learners.contains(id));
-        let removed = previous.iter_members().filter(|id| next.iter_members().all(|member| member != *id));
-        let changes = (voters.map(|id| (ConfChangeType::AddNode, *id)))
-            .chain(learners.map(|id| (ConfChangeType::AddLearnerNode, *id)))
-            .chain(removed.map(|id| (ConfChangeType::RemoveNode, id)));
-        for (change_type, replica) in changes {
-            let change = ConfChangeSingle { change_type, node_id: replica.0, ..Default::default() };
-            let change = ConfChangeV2 { changes: vec![change].into(), ..Default::default() };
-            self.call_library(|raw| {
-                raw.apply_conf_change(&change).expect("each change affects one member and leaves a voter");
-            });
-        }
     }
 
     pub fn transfer_leadership(&mut self, target: ReplicaId) {

@@ -34,6 +34,10 @@ impl RaftGroup {
         }
     }
 
+    pub fn build_append(&self, to: ReplicaId, previous: LogPosition, entries: Vec<LogEntry>) -> RaftMessage {
+        RaftMessage { entries, ..self.build_message(RaftMessageKind::Append, to, previous) }
+    }
+
     /// On a leader: appends consecutive entries from [`Self::get_next_position`], and sends them.
     pub fn append_entries(&mut self, entries: Vec<LogEntry>) {
         let (previous, raft) = (self.get_last_position(), &mut self.raw.raft);
@@ -51,8 +55,7 @@ impl RaftGroup {
         });
         let followers: SmallVec<[_; 4]> = followers.collect();
         for &(id, _) in followers.iter().filter(|(_, is_sent)| *is_sent) {
-            let message = self.build_message(RaftMessageKind::Append, id, previous);
-            self.messages.push(RaftMessage { entries: entries.clone(), ..message });
+            self.messages.push(self.build_append(id, previous, entries.clone()));
         }
         self.store_entries(entries);
         for (id, _) in followers.into_iter().filter(|(_, is_sent)| !is_sent) {

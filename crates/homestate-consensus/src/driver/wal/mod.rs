@@ -177,7 +177,10 @@ impl Wal {
 
     /// The frame declares the first `freed_count` segments free.
     fn write_frame(&mut self, freed_count: usize, encode: impl FnOnce(&mut Vec<u8>)) -> io::Result<()> {
-        if self.active.is_none() || self.segments.back().is_some_and(|segment| segment.length >= self.segment_bytes) {
+        // With a free file, the last small frame of a segment extends no file.
+        let margin_bytes = if self.pool.has_free_file() { self.segment_bytes / PREALLOCATION_DIVISOR } else { 0 };
+        let is_full = |segment: &Segment| segment.length + margin_bytes >= self.segment_bytes;
+        if self.active.is_none() || self.segments.back().is_some_and(is_full) {
             self.start_segment()?;
         }
         let (file, segment_id) = self.active.as_ref().expect("started above");
@@ -249,14 +252,15 @@ impl Wal {
     }
 
     fn lacks_room(&self) -> bool {
-        self.get_room_end()
-            .is_some_and(|end| self.file_length < end || end > self.segment_bytes && !self.pool.has_free_file())
+        self.get_room_end().is_some_and(|end| {
+            self.file_length < end.min(self.segment_bytes) || end > self.segment_bytes && !self.pool.has_free_file()
+        })
     }
 
     /// Makes one write of zeros, to the active file or to a spare one.
     fn add_room(&mut self) -> io::Result<()> {
         let (Some((file, _)), Some(end)) = (&self.active, self.get_room_end()) else { return Ok(()) };
-        if self.file_length >= end {
+        if self.file_length >= end.min(self.segment_bytes) {
             return self.pool.fill_spare_file();
         }
         let (offset, mut zeros) = (self.file_length.next_multiple_of(PAGE_BYTES as u64), AlignedBuffer::default());

@@ -232,21 +232,21 @@ fn spare_files_take_a_burst_without_growing_and_are_deleted_when_no_longer_neede
 
 #[test]
 fn idle_wal_keeps_room_for_deletions_on_a_disk_that_another_program_fills() {
-    for initial_count in 1..40 {
+    for initial_count in 1..80 {
         let file_system = MemoryFileSystem::default();
         let (mut wal, _) = Wal::open(&file_system.get_location("/wal"), SEGMENT_BYTES).unwrap();
-        let mut append = |index| wal.write_operations(&[build_update(0, 0, index, vec![vec![1; 900].into()])]);
+        let mut append = |index| wal.write_operations(&[build_update(0, 0, index, vec![vec![1; 400].into()])]);
         (1..=initial_count).for_each(|index| append(index).unwrap());
         wal.set_spare_bytes(0);
         while wal.has_work() {
             wal.reclaim_space(true).unwrap();
         }
         file_system.set_full(true);
-        let mut append = |index| wal.write_operations(&[build_update(0, 0, index, vec![vec![1; 900].into()])]);
-        (1..=3).for_each(|offset| append(initial_count + offset).unwrap());
+        let mut append = |index| wal.write_operations(&[build_update(0, 0, index, vec![vec![1; 400].into()])]);
+        (1..=7).for_each(|offset| append(initial_count + offset).unwrap());
         drop(wal);
         let (_, stored) = Wal::open(&file_system.get_location("/wal"), SEGMENT_BYTES).unwrap();
-        assert_eq!(stored.replicas[&0].entries.len() as u64, initial_count + 3);
+        assert_eq!(stored.replicas[&0].entries.len() as u64, initial_count + 7);
     }
 }
 

@@ -153,7 +153,7 @@ fn start_node(config: Config, secrets: NodeSecrets, worker_count: usize) -> Resu
         cache_bytes: config.storage.cache_bytes,
         max_open_files: config.storage.max_open_files,
         reserve_bytes: config.storage.reserve_bytes,
-        is_replicated: config.cluster.replication_factor > 1,
+        is_replicated: config.cluster.replication_factor > 1 && config.cluster.initial_nodes.len() > 1,
         run_blocking: |operation| run_blocking(operation),
         ..StorageOptions::default()
     };

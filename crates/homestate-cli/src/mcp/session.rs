@@ -1,7 +1,7 @@
 //! What the tools do. The model never sees or passes a read token: the session attaches them.
 
 use std::{
-    collections::{HashMap, VecDeque},
+    collections::{HashMap, HashSet, VecDeque},
     hash::{BuildHasher, RandomState},
     sync::Arc,
 };
@@ -271,8 +271,8 @@ impl Session {
             } else if !item.versions.is_empty() {
                 bail!(UnreadItem { item, remedy: "recall it first, or repeat the call with overwrite: true" });
             }
-            // A version that arrives after this check is kept as a conflict.
-            replaces = Some(item.token);
+            // A version that arrives after this check is kept as a conflict, and so is a delete since the model's read.
+            replaces = replaces.filter(|_| item.versions.is_empty()).or(Some(item.token));
         }
         let write =
             ItemWrite { key: key.clone(), deleted: value.is_none(), value, value_base64: None, replaces, overwrite };
@@ -284,7 +284,7 @@ impl Session {
     }
 
     pub async fn explain_action(&mut self, target: &Target, action: Action) -> Result<PresentedStatus> {
-        let (action, _) = self.prepare_action(target, action).await?;
+        let (action, _) = self.prepare_action(target, action, &mut HashSet::new()).await?;
         let (request_id, filter) = (action.request_id.clone(), build_action_filter(&action.request_id, true));
         let status = target.call_with_handler(ExplainAction { action }, self.effect_command.clone(), filter).await?;
         let is_new_hold = status.state == ActionState::Held
@@ -298,7 +298,7 @@ impl Session {
     }
 
     pub async fn submit_action(&mut self, target: &Target, action: Action) -> Result<PresentedStatus> {
-        let (action, attachment) = self.prepare_action(target, action).await?;
+        let (action, attachment) = self.prepare_action(target, action, &mut HashSet::new()).await?;
         let submitted = vec![SubmittedAction::new(&action, attachment, &self.reads)];
         let session_reads = self.list_session_reads([&action], &submitted);
         let request = SubmitAction {
@@ -319,9 +319,9 @@ impl Session {
 
     pub async fn submit_group(&mut self, target: &Target, mut group: ActionGroup) -> Result<PresentedGroup> {
         group.clone().into_actions()?;
-        let mut submitted = Vec::new();
+        let (mut submitted, mut added_keys) = (Vec::new(), HashSet::new());
         for action in &mut group.actions {
-            let (prepared, attachment) = self.prepare_action(target, std::mem::take(action)).await?;
+            let (prepared, attachment) = self.prepare_action(target, std::mem::take(action), &mut added_keys).await?;
             submitted.push(SubmittedAction::new(&prepared, attachment, &self.reads));
             *action = prepared;
         }
@@ -422,8 +422,14 @@ impl Session {
         Ok(json!(report))
     }
 
-    /// Checks the action's writes, selects its executor and attaches the session's reads.
-    async fn prepare_action(&mut self, target: &Target, mut action: Action) -> Result<(Action, Attachment)> {
+    /// Checks the action's writes, selects its executor and attaches the session's reads. `added_keys` collects the protected
+    /// keys that one submission writes.
+    async fn prepare_action(
+        &mut self,
+        target: &Target,
+        mut action: Action,
+        added_keys: &mut HashSet<String>,
+    ) -> Result<(Action, Attachment)> {
         ensure!(!action.accept_conflicts, "accept_conflicts is not available; call resolve_conflict");
         self.scopes.check_scope(&action.scope)?;
         self.reads.remove_deleted_scopes(target).await?;
@@ -438,8 +444,12 @@ impl Session {
         // A retry gets its decision whatever the policy says now. Its attached reads declare the model's rights.
         let is_retry = earlier.as_ref().is_some_and(|earlier| earlier.action_hash == action_hash);
         self.reads.absorb_action_writes(target).await?;
-        let checked_reads =
-            if is_retry { Vec::new() } else { self.check_action_writes(target, &policy, &action).await? };
+        let checked_reads = if is_retry {
+            Vec::new()
+        } else {
+            self.check_dependencies(target, &action).await?;
+            self.check_action_writes(target, &policy, &action, added_keys).await?
+        };
         let attachment = match earlier {
             Some(earlier) => earlier,
             None => {
@@ -471,12 +481,27 @@ impl Session {
         Ok((action, attachment))
     }
 
+    /// The gate treats the writes of a dependency as read, and the model knows only those of its own actions.
+    async fn check_dependencies(&self, target: &Target, action: &Action) -> Result<()> {
+        let is_own = |id: &&String| self.attachments.get(*id).is_some_and(|attachment| !attachment.is_unconfirmed);
+        if let Some(dependency) = action.depends_on.iter().find(|id| !is_own(id)) {
+            ensure!(
+                has_saved_action(target, &action.request_id).await?,
+                "depends_on names {dependency:?}, but submit_action or submit_group has returned no such action in this \
+                 session, so nothing was submitted; wait until get_action_status shows its success, recall what it \
+                 may have changed, and submit without it in depends_on"
+            );
+        }
+        Ok(())
+    }
+
     /// Applies the rules of `remember` and `forget`, and returns the reads that this took.
     async fn check_action_writes(
         &mut self,
         target: &Target,
         policy: &Policy,
         action: &Action,
+        added_keys: &mut HashSet<String>,
     ) -> Result<Vec<ReadToken>> {
         let mut checked_reads = Vec::new();
         if action.iter_writes().next().is_none() {
@@ -494,7 +519,8 @@ impl Session {
             }
             let item = self.reads.names.get_item(target, key).await?;
             if is_protected {
-                require_addition(&item, write.value.as_deref().filter(|_| !is_expected))?;
+                let is_first_write = !is_expected && added_keys.insert(key.clone());
+                require_addition(&item, write.value.as_deref().filter(|_| is_first_write))?;
             } else if !item.versions.is_empty() {
                 bail!(UnreadItem { item, remedy: ACTION_REMEDY });
             }

@@ -93,3 +93,71 @@ fn a_request_id_that_names_an_earlier_action_by_its_device_is_no_retry() {
         assert_eq!(laptop.get_values(key), ["user"]);
     }
 }
+
+#[test]
+fn an_unread_delete_of_a_required_read_is_not_superseded() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    laptop.set_up_contracts();
+    let agent = Agent::connect(&laptop);
+    let keys = ["rule/listed", "rule/recalled", "rule/written", "rule/action", "rule/renewed"];
+    keys.iter().filter(|key| **key != "rule/written").for_each(|key| _ = laptop.call(&["put", key, "true"]));
+    agent.call_tool("recall", json!({ "prefix": "rule/" }));
+    agent.call_tool("recall", json!({ "key": "rule/recalled" }));
+    agent.call_tool("remember", json!({ "key": "rule/written", "value": "true" }));
+    keys.iter().for_each(|key| _ = laptop.call(&["delete", key]));
+    for (key, overwrite) in [("rule/listed", false), ("rule/recalled", true), ("rule/written", false)] {
+        let result = agent.call_tool("remember", json!({ "key": key, "value": "true", "overwrite": overwrite }));
+        assert_eq!(result["conflict"], true, "{key}: {result}");
+    }
+    assert_eq!(agent.call_tool("submit_action", build_timer("add", "rule/action", "true".into()))["state"], "refused");
+    agent.call_tool("recall", json!({ "key": "rule/renewed" }));
+    assert_eq!(agent.call_tool("remember", json!({ "key": "rule/renewed", "value": "true" }))["conflict"], false);
+}
+
+#[test]
+fn a_dependency_must_be_an_action_of_the_session() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    laptop.set_up_contracts();
+    let agent = Agent::connect(&laptop);
+    agent.call_tool("recall", json!({ "prefix": "rule/" }));
+    let foreign = build_timer("foreign", "rule/red-eye", "never".into());
+    laptop.run_with_input(&["action", "submit", "-"], foreign.to_string()).expect_json(0);
+    // A failed submission does not make the request id the session's.
+    assert!(
+        agent.call_tool("submit_action", json!({ "request_id": "foreign", "kind": "set_timer" }))["error"].is_string()
+    );
+    let mut booking = build_booking("book");
+    booking["depends_on"] = json!(["foreign"]);
+    let group = json!({ "group_id": "trip", "actions": [build_booking("hotel"), booking] });
+    for (tool, arguments) in [("explain_action", &booking), ("submit_action", &booking), ("submit_group", &group)] {
+        let result = agent.call_tool(tool, arguments.clone());
+        assert!(result["error"].as_str().is_some_and(|error| error.contains("this session")), "{tool}: {result}");
+    }
+    assert_eq!(fixture.read_effects(), [""; 0]);
+
+    let agent = Agent::connect(&laptop);
+    let dependent = json!({ "request_id": "dependent", "kind": "set_timer", "depends_on": ["own"] });
+    agent.call_tool("submit_action", json!({ "request_id": "own", "kind": "set_timer" }));
+    assert_eq!(agent.call_tool("submit_action", dependent.clone())["state"], "committed");
+    assert_eq!(Agent::connect(&laptop).call_tool("submit_action", dependent)["state"], "committed");
+}
+
+#[test]
+fn one_submission_writes_a_required_read_only_once() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    laptop.set_up_contracts();
+    let agent = Agent::connect(&laptop);
+    let actions = ["first", "second"].map(|id| build_timer(id, "rule/seat", id.into()));
+    let mut action = actions[0].clone();
+    action["writes_on_success"] = actions[1]["writes"].clone();
+    for (tool, arguments) in
+        [("submit_action", action), ("submit_group", json!({ "group_id": "g", "actions": actions }))]
+    {
+        let result = agent.call_tool(tool, arguments);
+        assert!(result["error"].as_str().is_some_and(|error| error.contains("required_reads")), "{tool}: {result}");
+    }
+    assert_eq!(laptop.get_values("rule/seat"), [""; 0]);
+}

@@ -176,7 +176,14 @@ impl Target {
             while let Some(Some(Ok(effect))) = stream_end.run_until_cancelled(effects.next()).await {
                 let (client, command) = (client.build_handler_client(), command.clone());
                 running.spawn(async move {
-                    let outcome = command.run_effect(&effect.action, effect.is_local, effect.deadline_uptime_ms).await;
+                    let outcome = command
+                        .run_effect(
+                            &effect.action,
+                            effect.is_local,
+                            effect.deadline_uptime_ms,
+                            effect.lock_path.is_some(),
+                        )
+                        .await;
                     let finish = FinishEffect { effect_id: effect.effect_id, outcome, charged: None, result: None };
                     if let Err(error) = client.call(finish).await {
                         tracing::warn!(

@@ -5,7 +5,11 @@
 mod device;
 mod error;
 
-use std::fs::{File, TryLockError};
+use std::{
+    fs::{File, TryLockError},
+    io::ErrorKind,
+    path::PathBuf,
+};
 
 use homestate::{Clock, SystemClock};
 use homestate_api::{Availability, http};
@@ -30,6 +34,35 @@ pub fn get_uptime_ms() -> f64 {
 #[napi]
 pub fn is_file_locked(path: String) -> bool {
     File::open(path).is_ok_and(|file| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)))
+}
+
+/// The lock of a running effect handler.
+#[napi]
+pub struct HandlerLock {
+    lock: Option<homestate::action::HandlerLock>,
+    directory: PathBuf,
+    request_id: String,
+}
+
+#[napi]
+impl HandlerLock {
+    #[napi]
+    pub fn release(&mut self) {
+        // A child process that has not executed its program yet shares the descriptor.
+        let _ = self.lock.take().map(|lock| lock.get_file().unlock());
+        homestate::action::HandlerLock::revoke(&self.directory, &self.request_id);
+    }
+}
+
+/// Returns `None` if the store in `directory` lacks the file of the effect `request_id`.
+#[napi]
+pub fn acquire_handler_lock(directory: String, request_id: String) -> napi::Result<Option<HandlerLock>> {
+    let directory = PathBuf::from(directory);
+    match homestate::action::HandlerLock::acquire_existing(&directory, &request_id) {
+        Ok(lock) => Ok(Some(HandlerLock { lock: Some(lock), directory, request_id })),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(error.into()),
+    }
 }
 
 /// The package's build generates its types from these documents.

@@ -16,7 +16,12 @@ export interface AddonDevice {
   close(): Promise<void>;
 }
 
+export interface HandlerLock {
+  release(): void;
+}
+
 interface Addon {
+  acquireHandlerLock(directory: string, requestId: string): HandlerLock | null;
   getUptimeMs(): number;
   isFileLocked(path: string): boolean;
   Device: {

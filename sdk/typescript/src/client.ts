@@ -38,24 +38,27 @@ function convertWriteOptions({ replaces, ...options }: WriteOptions): OptionsOf<
 }
 
 export abstract class Client<Operations> {
-  readonly #writeQueue = new WriteQueue();
+  readonly #writeQueue = new WriteQueue((request_id) => this.execute("action/status", { request_id }));
 
   protected abstract execute(name: string, parameters: object): Promise<unknown>;
 
   /** Yields the pages of `changes` without end, beginning with that of `parameters`. */
   protected abstract readChangePages(parameters: OptionsOf<"changes">, signal?: AbortSignal): AsyncIterable<ChangePage>;
 
-  #executeInOrder(name: string, parameters: object): Promise<unknown> {
+  protected executeInOrder(
+    name: string,
+    parameters: object,
+    execute = (saved: object) => this.execute(name, saved),
+  ): Promise<unknown> {
     // A submission that waits long takes several requests.
-    if (name.startsWith("action/submit")) return this.execute(name, copyJson(parameters));
-    return this.#writeQueue.run(name, parameters, (saved) => this.execute(name, saved));
+    return this.#writeQueue.run(name, name.startsWith("action/submit") ? copyJson(parameters) : parameters, execute);
   }
 
   protected executeTyped<Name extends keyof DeviceOperations>(
     name: Name,
     parameters: OptionsOf<Name>,
   ): Promise<ResultOf<DeviceOperations, Name>> {
-    return this.#executeInOrder(name, parameters) as Promise<ResultOf<DeviceOperations, Name>>;
+    return this.executeInOrder(name, parameters) as Promise<ResultOf<DeviceOperations, Name>>;
   }
 
   /** Executes any operation of the HTTP API, such as `budget/show`. */
@@ -63,7 +66,7 @@ export abstract class Client<Operations> {
     name: Name,
     ...[parameters]: ArgumentsOf<Operations, Name>
   ): Promise<ResultOf<Operations, Name>> {
-    return (await this.#executeInOrder(name, parameters ?? {})) as ResultOf<Operations, Name>;
+    return (await this.executeInOrder(name, parameters ?? {})) as ResultOf<Operations, Name>;
   }
 
   /** An absent key has no versions, and still has a token. */

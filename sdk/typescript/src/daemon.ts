@@ -49,6 +49,7 @@ function isProcessRunning(pid: number): boolean {
 /** A device that `homestate serve` runs. Several processes may share it, and each client is a writer of its own. */
 export class DaemonClient extends DeviceClient {
   readonly #session = crypto.randomUUID();
+  #directory: string | undefined;
   #transport: HttpTransport;
   #handlerTransport: HttpTransport;
 
@@ -74,6 +75,7 @@ export class DaemonClient extends DeviceClient {
     const transportOptions = { ...httpOptions, session: client.#session };
     const buildTransport = (name: "url" | "handlerUrl") =>
       new HttpTransport([endpoint[name]], transportOptions, async () => (await refreshEndpoint(name))[name]);
+    client.#directory = directory;
     client.#transport = buildTransport("url");
     client.#handlerTransport = buildTransport("handlerUrl");
     return client;
@@ -111,6 +113,7 @@ export class DaemonClient extends DeviceClient {
     }
     return {
       effects: parseEffects(),
+      getDirectory: () => this.#directory,
       getUptimeMs: () => uptime() * 1000 + offsetMs,
       reopen: () =>
         this.openEffectStream(filter).catch((error: unknown) =>

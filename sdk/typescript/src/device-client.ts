@@ -1,5 +1,5 @@
 import { Client } from "./client.js";
-import { type EffectHandler, type EffectOptions, type EffectStream, EffectWorker } from "./effects.js";
+import { type EffectHandler, type EffectOptions, type EffectStream, EffectWorker, validateHandler } from "./effects.js";
 import type { DeviceOperations, OptionsOf, ResultOf, SearchHits } from "./types.js";
 
 const DEFAULT_MAX_RUNNING = 16;
@@ -20,7 +20,7 @@ export abstract class DeviceClient extends Client<DeviceOperations> {
 
   /** Runs each effect whose executor is this device, at most once. Without a handler, such an action stays held. */
   async startEffectHandler(handler: EffectHandler, options: EffectOptions = {}): Promise<EffectWorker> {
-    if (typeof handler !== "function") throw new TypeError(`handler must be a function, not ${typeof handler}`);
+    validateHandler(handler);
     const stream_id = crypto.randomUUID();
     const stream = await this.openEffectStream({
       ...options,

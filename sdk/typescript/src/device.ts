@@ -1,3 +1,5 @@
+import { dirname } from "node:path";
+
 import { type AddonDevice, convertError, loadAddon } from "./addon.js";
 import { DeviceClient } from "./device-client.js";
 import { type EffectStream, isInHandler, type PendingEffect } from "./effects.js";
@@ -52,7 +54,8 @@ export class Device extends DeviceClient {
     name: Name,
     ...[parameters]: ArgumentsOf<DeviceOperations, Name>
   ): Promise<ResultOf<DeviceOperations, Name>> {
-    return (await this.execute(name, parameters ?? {}, true)) as ResultOf<DeviceOperations, Name>;
+    const execute = (saved: object) => this.execute(name, saved, true);
+    return (await this.executeInOrder(name, parameters ?? {}, execute)) as ResultOf<DeviceOperations, Name>;
   }
 
   protected async *readChangePages(parameters: OptionsOf<"changes">, signal?: AbortSignal): AsyncGenerator<ChangePage> {
@@ -97,7 +100,7 @@ export class Device extends DeviceClient {
     async function* receiveEffects(): AsyncGenerator<PendingEffect> {
       for (let text; (text = await stream.receiveEffect()) !== null;) yield decodeJson<PendingEffect>(text);
     }
-    return { effects: receiveEffects(), getUptimeMs: loadAddon().getUptimeMs };
+    return { effects: receiveEffects(), getDirectory: dirname, getUptimeMs: loadAddon().getUptimeMs };
   }
 
   /**
@@ -105,7 +108,8 @@ export class Device extends DeviceClient {
    * would supersede another writer's version throws `conflict`.
    */
   async importFile(path: string, { overwrite = false }: { overwrite?: boolean } = {}): Promise<number> {
-    return this.#device.importFile(path, overwrite).catch(convertError);
+    const execute = () => this.#device.importFile(path, overwrite).catch(convertError);
+    return (await this.executeInOrder("import", {}, execute)) as number;
   }
 
   /** While enabled, the device stays connected and reconnects by itself. */

@@ -1,8 +1,11 @@
 /** Runs the effects of a stream, each at most once. */
 
 import { AsyncLocalStorage } from "node:async_hooks";
+import { dirname } from "node:path";
 import { setTimeout } from "node:timers/promises";
+import { inspect, types } from "node:util";
 
+import { type HandlerLock, loadAddon } from "./addon.js";
 import { type HomestateError, isUnavailable } from "./errors.js";
 import { encodeJson } from "./json.js";
 import type { Effect, OptionsOf } from "./types.js";
@@ -38,12 +41,15 @@ export interface PendingEffect {
   effect_id: string;
   action: Effect;
   deadline_uptime_ms: number | null;
+  lock_path: string | null;
 }
 
 type Report = OptionsOf<"effect/finish", "effect_id" | "result"> & { result?: unknown };
 
 export interface EffectStream {
   effects: AsyncIterable<PendingEffect>;
+  /** Returns the directory of `lockPath` in this process, or undefined if the daemon may have another file system. */
+  getDirectory(lockPath: string): string | undefined;
   /** At or after the device's reading of the clock of `deadline_uptime_ms`. */
   getUptimeMs(): number;
   /** Present if the stream can end by itself. It returns the next one, or undefined while the daemon is unavailable. */
@@ -57,13 +63,45 @@ export function isInHandler(): boolean {
   return runningHandler.getStore()?.isRunning ?? false;
 }
 
+export function validateHandler(handler: EffectHandler): void {
+  if (typeof handler !== "function") throw new TypeError(`handler must be a function, not ${typeof handler}`);
+  if (types.isGeneratorFunction(handler)) throw new TypeError("handler must be a function without `yield`");
+}
+
+/**
+ * Makes the store refuse a report of `failed` or `not_run`, also after a daemon's restart or the effect's timeout. It returns
+ * null if the store may already have such a report, and undefined if no lock is possible.
+ */
+function acquireLock(stream: EffectStream, { lock_path, action }: PendingEffect): HandlerLock | null | undefined {
+  if (!lock_path) return undefined;
+  const directory = stream.getDirectory(lock_path);
+  try {
+    const lock = loadAddon().acquireHandlerLock(directory ?? dirname(lock_path), action.request_id);
+    return lock ?? (directory === undefined ? undefined : null);
+  } catch (error) {
+    if (directory !== undefined) process.emitWarning(`the effect handler runs without locking ${lock_path}: ${error}`);
+    return undefined;
+  }
+}
+
+/** A handler may throw any value. */
+function describeError(error: unknown): string {
+  try {
+    return String(error instanceof Error ? error.message : error);
+  } catch {
+    return inspect(error, { customInspect: false });
+  }
+}
+
 async function callHandler(handler: EffectHandler, effect: Effect): Promise<Report> {
   const context = { isRunning: true };
   try {
     const result = await runningHandler.run(context, handler, effect);
+    if (types.isGeneratorObject(result))
+      throw new TypeError("the handler returned a generator, whose body has not run");
     return { outcome: "succeeded", ...(result instanceof EffectResult ? { ...result } : { result }) };
   } catch (error) {
-    const message = error instanceof Error ? error.message : String(error);
+    const message = describeError(error);
     return { outcome: error instanceof EffectFailed ? "failed" : "unknown", result: { error: message.slice(0, 1000) } };
   } finally {
     context.isRunning = false;
@@ -131,9 +169,11 @@ export class EffectWorker {
   }
 
   async #runEffect(stream: EffectStream, effect: PendingEffect): Promise<void> {
+    const lock = acquireLock(stream, effect);
     // Nothing may be awaited between this check and the handler's start.
-    const isLate = stream.getUptimeMs() >= (effect.deadline_uptime_ms ?? Infinity);
+    const isLate = lock === null || stream.getUptimeMs() >= (effect.deadline_uptime_ms ?? Infinity);
     const report: Report = isLate ? { outcome: "not_run" } : await callHandler(this.#handler, effect.action);
+    lock?.release();
     const name = encodeJson(effect.action.request_id);
     // The effect has ended, so an invalid result or amount changes no other part of its report.
     if (!isValidCharge(report.charged ?? 0)) {

@@ -50,6 +50,6 @@ export function encodeJson(document: unknown): string {
 }
 
 /** Returns what `document` encodes as now. A call that encodes later needs it, because its caller may reuse the object. */
-export function copyJson(document: object): object {
+export function copyJson<Document extends object>(document: Document): Document {
   return decodeJson(encodeJson(document));
 }

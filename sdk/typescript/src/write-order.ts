@@ -2,23 +2,93 @@
 
 import { copyJson } from "./json.js";
 
-const WRITE_OPERATIONS = new Set(["put", "delete", "write"]);
+const MAX_POLL_INTERVAL_MS = 500;
+
+/** The fields that name written keys, in the parameters of an operation and in their parts. They are not validated yet. */
+interface Writer {
+  request_id?: string;
+  key?: string;
+  prefix?: string;
+  writes?: Writer[];
+  writes_on_success?: Writer[];
+  action?: Writer;
+  group?: { actions?: Writer[] };
+  report?: Writer;
+}
+
+/** Resolves once the store has the writes of a call, or that call has failed. */
+type SaveWaiter = () => Promise<unknown>;
+
+function toArray<Element>(list: Element[] | undefined): Element[] {
+  return Array.isArray(list) ? list : [];
+}
+
+function listActions(name: string, { action, group }: Writer): (Writer | undefined)[] {
+  return name === "action/submit" ? [action] : name === "action/submit-group" ? toArray(group?.actions) : [];
+}
+
+/** A report does not name its scope, so equal keys of different scopes count as one. */
+function listKeys(name: string, parameters: Writer): string[] {
+  if (name === "put" || name === "delete") return [String(parameters.key)];
+  const writers =
+    name === "write" ? [parameters] : name === "action/report" ? [parameters.report] : listActions(name, parameters);
+  const writes = writers.flatMap((writer) => [...toArray(writer?.writes), ...toArray(writer?.writes_on_success)]);
+  return writes.map((write) => String(write?.key));
+}
 
 export class WriteQueue {
-  /** By scope and key: settles when the last write of that key has ended. */
-  readonly #lastWrites = new Map<string, Promise<unknown>>();
+  readonly #getActionStatus: (requestId: string) => Promise<unknown>;
+  /** Of the last unfinished write of each key. */
+  readonly #lastWrites = new Map<string, SaveWaiter>();
+  /** The unfinished erasures and imports, each with the prefix of the keys that it may change. */
+  readonly #prefixWrites = new Map<SaveWaiter, string>();
+
+  constructor(getActionStatus: (requestId: string) => Promise<unknown>) {
+    this.#getActionStatus = getActionStatus;
+  }
 
   /** Calls `execute`, for a write only after the earlier writes of its keys. */
-  run(name: string, parameters: object, execute: (parameters: object) => Promise<unknown>): Promise<unknown> {
-    if (!WRITE_OPERATIONS.has(name)) return execute(parameters);
-    const { scope, key, writes } = parameters as { scope?: string; key?: string; writes?: { key: string }[] };
-    const ids = (Array.isArray(writes) ? writes : [{ key }]).map((write) => `${scope ?? ""}\0${write?.key}`);
-    const earlierWrites = ids.flatMap((id) => this.#lastWrites.get(id) ?? []);
+  run(name: string, parameters: Writer, execute: (parameters: object) => Promise<unknown>): Promise<unknown> {
+    const keys = listKeys(name, parameters);
+    const prefix = name === "erase" || name === "import" ? String(parameters.prefix ?? "") : undefined;
+    if (keys.length === 0 && prefix === undefined) return execute(parameters);
+    const earlierWrites = this.#findEarlierWrites(keys, prefix);
     const queued = earlierWrites.length > 0 && copyJson(parameters);
-    const result = queued ? Promise.all(earlierWrites).then(() => execute(queued)) : execute(parameters);
-    const removeIds = () => ids.forEach((id) => this.#lastWrites.get(id) === ended && this.#lastWrites.delete(id));
-    const ended: Promise<void> = result.then(removeIds, removeIds);
-    ids.forEach((id) => this.#lastWrites.set(id, ended));
+    const started = Promise.all(earlierWrites.map((waitForSave) => waitForSave()));
+    const result = queued ? started.then(() => execute(queued)) : execute(parameters);
+    const removeWaiter = () => {
+      keys.forEach((key) => this.#lastWrites.get(key) === waitForSave && this.#lastWrites.delete(key));
+      this.#prefixWrites.delete(waitForSave);
+    };
+    const [ended, requestId] = [result.then(removeWaiter, removeWaiter), listActions(name, parameters)[0]?.request_id];
+    let saved: Promise<unknown> | undefined;
+    const waitForSave = () => (saved ??= requestId ? started.then(() => this.#waitForAction(requestId, ended)) : ended);
+    keys.forEach((key) => this.#lastWrites.set(key, waitForSave));
+    if (prefix !== undefined) this.#prefixWrites.set(waitForSave, prefix);
     return result;
+  }
+
+  #findEarlierWrites(keys: string[], prefix: string | undefined): SaveWaiter[] {
+    const waiters = keys.flatMap((key) => this.#lastWrites.get(key) ?? []);
+    if (prefix !== undefined) this.#lastWrites.forEach((waiter, key) => key.startsWith(prefix) && waiters.push(waiter));
+    this.#prefixWrites.forEach((earlierPrefix, waiter) => {
+      if (prefix !== undefined || keys.some((key) => key.startsWith(earlierPrefix))) waiters.push(waiter);
+    });
+    return waiters;
+  }
+
+  /** A submission ends only after its effect, whose handler may itself write one of its keys. */
+  async #waitForAction(requestId: string, ended: Promise<void>): Promise<void> {
+    const hasEnded = ended.then(() => true);
+    for (let intervalMs = 1; ; intervalMs = Math.min(2 * intervalMs, MAX_POLL_INTERVAL_MS)) {
+      const poll = new Promise<boolean>((resolve) => {
+        const timer = setTimeout(
+          () => resolve(this.#getActionStatus(requestId).then(Boolean, () => false)),
+          intervalMs,
+        );
+        void ended.then(() => clearTimeout(timer));
+      });
+      if (await Promise.race([hasEnded, poll])) return;
+    }
   }
 }

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { type ChildProcess, spawn } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { existsSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { createRequire } from "node:module";
 import { join } from "node:path";
@@ -198,6 +198,63 @@ for (const [name, setUp] of setups) {
       assert.deepEqual((await laptop.list("rule/")).items.map(getText), Array(keys.length).fill("last"));
     });
 
+    test("actions and erasures keep their order among the writes of a key", async (context) => {
+      const { laptop } = await setUp(context);
+      await laptop.call("policy/set", { policy: { kinds: { note: { consistency: "local" } } } });
+      const buildNote = (key: string, value: string) => ({ request_id: key, kind: "note", writes: [{ key, value }] });
+      const writes = Array.from({ length: 50 }).flatMap((_, index) => [
+        laptop.put(`a/${index}`, "first"),
+        laptop.submitAction(buildNote(`a/${index}`, "last")),
+        laptop.beginPlan().submitAction(buildNote(`b/${index}`, "first")),
+        laptop.put(`b/${index}`, "last"),
+      ]);
+      await Promise.all(writes);
+      await laptop.sync();
+      await Promise.all([laptop.call("erase", { prefix: "c/" }), laptop.put("c/0", "last")]);
+      assert.deepEqual((await laptop.list()).items.map(getText), Array(101).fill("last"));
+    });
+
+    test("a handler can write a key of its own action", async (context) => {
+      const { laptop } = await setUp(context);
+      const worker = await laptop.startEffectHandler(() => laptop.put("trip", "booked"));
+      const status = await laptop.submitAction({
+        ...buildBooking("trip"),
+        writes: [{ key: "trip", value: "planned" }],
+      });
+      assert.equal(status.outcome, "succeeded");
+      await worker.stop();
+    });
+
+    test("a plan's submission keeps the arguments of its call", async (context) => {
+      const { laptop } = await setUp(context);
+      const [plan, payload] = [laptop.beginPlan(), { to: "kim" }];
+      const group = { group_id: "group", actions: [{ request_id: "grouped", kind: "mail", payload }] };
+      const calls = [
+        plan.get("rule"),
+        plan.submitAction({ request_id: "single", kind: "mail", payload }),
+        plan.submitGroup(group),
+      ];
+      [payload.to, group.group_id] = ["jonas", ""];
+      await Promise.all(calls);
+      for (const request_id of ["single", "grouped"]) {
+        assert.deepEqual((await laptop.call("action/audit", { request_id })).payload, { to: "kim" });
+      }
+    });
+
+    test("a generator is no success, and any thrown value is unknown", async (context) => {
+      const { laptop } = await setUp(context);
+      async function* generateBookings() {
+        yield "booking";
+      }
+      await assert.rejects(laptop.startEffectHandler(generateBookings), TypeError);
+      const worker = await laptop.startEffectHandler(({ request_id }) =>
+        request_id === "wrapped" ? generateBookings() : Promise.reject(Object.create(null)),
+      );
+      for (const id of ["wrapped", "thrown"])
+        assert.equal((await laptop.submitAction(buildBooking(id))).outcome, "unknown");
+      await worker.stop();
+    });
+
     test("a queued write keeps the arguments of its call", async (context) => {
       const { laptop } = await setUp(context);
       const batch = [{ key: "seat", value: "window" }];
@@ -261,6 +318,40 @@ for (const signal of ["SIGKILL", "SIGTERM"] as const) {
     await restart;
     await client.submitAction(buildBooking("second"));
     for (const id of ["first", "second"]) await waitUntil(async () => (await client.getActionStatus(id)).result === id);
+  });
+}
+
+for (const hasDirectory of [true, false]) {
+  test(`a failure is not reported while a handler outlives its daemon, hasDirectory: ${hasDirectory}`, async (context) => {
+    const { laptop, directory } = await joinHousehold();
+    await laptop.close();
+    const daemon = await startDaemon(context, directory);
+    const { http_address, token } = JSON.parse(readFileSync(join(directory, "daemon.json"), "utf8"));
+    const client = hasDirectory
+      ? await DaemonClient.connect(directory)
+      : new DaemonClient({ url: `http://${http_address}`, token, retryTimeoutMs: 0 });
+    let [isStarted, isReleased] = [false, false];
+    const worker = await client.startEffectHandler(async () => {
+      isStarted = true;
+      await waitUntil(() => isReleased);
+      throw new EffectFailed("sold out");
+    });
+    context.after(() => ((isReleased = true), worker.stop()));
+    await client.submitAction(buildBooking("trip"), { offline: true });
+    await waitUntil(() => isStarted);
+    await stopProcess(daemon);
+    await startDaemon(context, directory);
+    const reporter = await DaemonClient.connect(directory);
+    const reportFailure = () => reporter.call("action/report", { request_id: "trip", report: { outcome: "failed" } });
+    await assert.rejects(reportFailure(), { code: "conflict" });
+    isReleased = true;
+    await worker.stop();
+    if (!hasDirectory) await reportFailure();
+    assert.equal((await reporter.getActionStatus("trip")).outcome, "failed");
+    assert.deepEqual(
+      readdirSync(directory).filter((name) => name.startsWith("handler-")),
+      [],
+    );
   });
 }
 

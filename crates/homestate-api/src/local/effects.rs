@@ -3,6 +3,7 @@
 
 use std::{
     collections::{BTreeSet, HashMap},
+    path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
 };
@@ -10,7 +11,7 @@ use std::{
 use futures::{Stream, future::BoxFuture};
 use homestate::{
     BootTime, Clock, SystemClock,
-    action::{EffectCapacity, EffectHandler},
+    action::{EffectCapacity, EffectHandler, HandlerLock},
 };
 use homestate_core::contract::Effect;
 use parking_lot::Mutex;
@@ -33,6 +34,8 @@ pub trait DefaultHandler: Send + Sync {
 #[derive(Default)]
 pub struct EffectRouter {
     state: Mutex<State>,
+    /// Has the [`HandlerLock`] of each streamed effect.
+    store_directory: Option<PathBuf>,
 }
 
 #[derive(Default)]
@@ -121,6 +124,10 @@ impl State {
 }
 
 impl EffectRouter {
+    pub fn new(store_directory: Option<&Path>) -> Self {
+        Self { store_directory: store_directory.map(Path::to_owned), ..Self::default() }
+    }
+
     pub fn set_default_handler(&self, handler: Arc<dyn DefaultHandler>, filter: StreamEffects) {
         let mut state = self.state.lock();
         state.subscribers.retain(|subscriber| subscriber.is_client());
@@ -226,7 +233,10 @@ impl EffectRouter {
         self.state.lock().unfinished.insert(effect_id.clone(), reply);
         let deadline = tokio::time::Instant::now() + timeout;
         let timeout_uptime_ms = SystemClock.get_boot_time().uptime_ms + timeout.as_millis() as u64;
+        let directory = self.store_directory.as_deref();
+        let lock_path = directory.and_then(|directory| HandlerLock::create_file(directory, &request_id).ok());
         let event = PendingEffect {
+            lock_path: lock_path.map(|path| path.to_string_lossy().into_owned()),
             effect_id: effect_id.clone(),
             action,
             is_local: permit_expiry.is_none(),
@@ -243,7 +253,7 @@ impl EffectRouter {
             true => tokio::select! {
                 biased;
                 result = result => result.map_or(Outcome::Unknown.into(), |(result, confirmation)| {
-                    self.state.lock().unconfirmed.insert(request_id, confirmation);
+                    self.state.lock().unconfirmed.insert(request_id.clone(), confirmation);
                     result
                 }),
                 () = sender.closed() => Outcome::Unknown.into(),
@@ -251,6 +261,7 @@ impl EffectRouter {
             },
         };
         self.state.lock().unfinished.remove(&effect_id);
+        directory.into_iter().for_each(|directory| _ = HandlerLock::revoke(directory, &request_id));
         result
     }
 }

@@ -41,7 +41,7 @@ pub struct LocalBackend {
 
 impl LocalBackend {
     pub fn new(device: Device) -> Self {
-        let (effects, callers) = Default::default();
+        let (effects, callers) = (EffectRouter::new(device.get_directory()).into(), Default::default());
         Self {
             restricted_device: device.drop_approver_rights(),
             device,

@@ -38,6 +38,10 @@ pub struct PendingEffect {
     /// From this uptime of the machine on, the effect must not start.
     #[serde(default)]
     pub deadline_uptime_ms: Option<u64>,
+    /// While the handler has a shared lock on this file, a report of `failed` or `not_run` is refused. Once the file is
+    /// removed, the effect must not start. It is `None` if the file cannot be created.
+    #[serde(default)]
+    pub lock_path: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]

@@ -76,7 +76,7 @@ pub struct EffectCommand {
 
 impl DefaultHandler for EffectCommand {
     fn run_effect<'a>(&'a self, effect: &'a Effect, is_local: bool) -> BoxFuture<'a, Outcome> {
-        Box::pin(self.run_effect(effect, is_local, None))
+        Box::pin(self.run_effect(effect, is_local, None, false))
     }
 }
 
@@ -97,17 +97,25 @@ impl EffectCommand {
 
     /// Retries for up to the handler's timeout while descriptors or processes are exhausted, unless a permit would
     /// expire meanwhile.
-    async fn spawn_handler(&self, effect: &Effect, is_local: bool) -> io::Result<(Child, Supervisor)> {
+    async fn spawn_handler(
+        &self,
+        effect: &Effect,
+        is_local: bool,
+        mut has_lock_path: bool,
+    ) -> io::Result<(Child, Supervisor)> {
         let (started_at, mut input_line) = (Instant::now(), serde_json::to_vec(effect)?);
         input_line.push(b'\n');
-        let spawn = async || {
-            let mut command = Command::new("/bin/sh");
-            command.arg("-c").arg(&self.command).env(HANDLER_VARIABLE, "1");
-            let lock = HandlerLock::acquire(&self.store_directory, &effect.request_id)?;
-            spawn_supervised(command, &input_line, self.timeout, lock).await
-        };
         loop {
-            match spawn().await {
+            let spawn = async {
+                let mut command = Command::new("/bin/sh");
+                command.arg("-c").arg(&self.command).env(HANDLER_VARIABLE, "1");
+                let acquire_lock = if has_lock_path { HandlerLock::acquire_existing } else { HandlerLock::acquire };
+                let lock = acquire_lock(&self.store_directory, &effect.request_id)?;
+                // A failed spawn removes the file.
+                has_lock_path = false;
+                spawn_supervised(command, &input_line, self.timeout, lock).await
+            };
+            match spawn.await {
                 Err(error) if is_local && is_resource_exhausted(&error) && started_at.elapsed() < self.timeout => {
                     sleep(SPAWN_RETRY_INTERVAL).await
                 }
@@ -117,7 +125,13 @@ impl EffectCommand {
     }
 
     /// The parameters are those of [`homestate_api::PendingEffect`].
-    pub async fn run_effect(&self, effect: &Effect, is_local: bool, deadline_uptime_ms: Option<u64>) -> Outcome {
+    pub async fn run_effect(
+        &self,
+        effect: &Effect,
+        is_local: bool,
+        deadline_uptime_ms: Option<u64>,
+        has_lock_path: bool,
+    ) -> Outcome {
         // Only a lookup before the start proves that nothing has run: a handler may exit with any code, and remove itself.
         if let Some(program) = find_missing_program(&self.command).await {
             tracing::error!("cannot start the effect handler: {program} or its interpreter is not an executable file");
@@ -127,7 +141,7 @@ impl EffectCommand {
             tracing::warn!("the effect of {:?} is not run, because its start deadline has passed", effect.request_id);
             return Outcome::NotRun;
         }
-        let (mut child, mut supervisor) = match self.spawn_handler(effect, is_local).await {
+        let (mut child, mut supervisor) = match self.spawn_handler(effect, is_local, has_lock_path).await {
             Ok(processes) => processes,
             Err(error) => {
                 tracing::error!("cannot start the effect handler: {error}");

@@ -194,7 +194,7 @@ impl Store {
     /// A void outcome frees the idempotency key, so the effect could happen twice.
     fn check_handler_ended(&self, step: &mut Step<'_, '_>, stored_id: &str) -> Result<()> {
         match (self.get_directory(), Scopes::load(step.transaction)?.decode_name(stored_id)) {
-            (Some(directory), Some(request_id)) if HandlerLock::is_held(directory, &request_id) => {
+            (Some(directory), Some(request_id)) if !HandlerLock::revoke(directory, &request_id) => {
                 Err(Error::HandlerRunning { request_id })
             }
             _ => Ok(()),

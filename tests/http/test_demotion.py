@@ -1,4 +1,4 @@
-"""The role with which the gate checks a signed-in member's held action."""
+"""The role of a signed-in member's requests and held actions after a demotion."""
 
 import time
 
@@ -38,3 +38,17 @@ def test_only_a_later_token_undoes_a_demotion(
     home.call(owner_token, "put", key="note", value="text")
     home.run_command("laptop", "sync")
     assert home.call(owner_token, "action/status", request_id="door")["state"] == expected_state
+
+
+def test_an_older_token_has_a_members_rights_after_a_demotion(home: Household) -> None:
+    older, demoting, later = (
+        home.sign_token(member="jonas", role=role, iat=int(time.time()) - age_s)
+        for role, age_s in [("owner", 30), ("member", 20), ("owner", 10)]
+    )
+    for token in (older, demoting):
+        home.call(token, "get", key="seat")
+    home.call(older, "erase", 403, prefix="")
+    for token, name in [(older, "tablet"), (later, "phone")]:
+        home.join_device(token, name)
+    devices = home.call(later, "device/list")["devices"]
+    assert {device["name"]: device["role"] for device in devices} == {"tablet": "member", "phone": "owner"}

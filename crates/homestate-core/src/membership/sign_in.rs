@@ -55,6 +55,14 @@ fn read_demotion(view: &mut dyn ItemView, device: DeviceId) -> Result<Option<Tok
     system::read_value(view, &build_demotion_key(device), TokenTimes::merge)
 }
 
+/// Returns the role of a token that claims that of `principal`. After a demotion, only a later token is an owner's.
+pub fn find_token_role(view: &mut dyn ItemView, principal: &Principal, times: TokenTimes) -> Result<Role> {
+    let record = get_device(view, principal.device)?.filter(|record| record.role != principal.role);
+    let Some(record) = record.filter(|_| principal.role == Role::Owner) else { return Ok(principal.role) };
+    let is_outdated = read_demotion(view, principal.device)?.is_some_and(|demotion| !times.is_later_than(&demotion));
+    Ok(if is_outdated { record.role } else { principal.role })
+}
+
 /// Reports whether [`record_token`] would change anything for a member who has `record`.
 pub fn is_token_unrecorded(
     view: &mut dyn ItemView,

@@ -25,7 +25,9 @@ use homestate_api::{
 };
 use homestate_core::{
     Principal, Role, SignIn, contract,
-    membership::sign_in::{TokenTimes, check_issue_time, check_principal, is_token_unrecorded, resolve_principal},
+    membership::sign_in::{
+        TokenTimes, check_issue_time, check_principal, find_token_role, is_token_unrecorded, resolve_principal,
+    },
     request,
 };
 
@@ -84,7 +86,8 @@ async fn sign_in_member(
     let convert_time = |time_s: f64| (time_s * 1000.0) as i64;
     let times = TokenTimes { issued_at_ms: iat.map(convert_time), expires_at_ms: convert_time(exp) };
     let resolve = node.read_household(household, |log| {
-        let principal = resolve_principal(log, &member, role)?;
+        let mut principal = resolve_principal(log, &member, role)?;
+        principal.role = find_token_role(log, &principal, times)?;
         check_issue_time(log, &principal, times.issued_at_ms)?;
         let request = match check_principal(log, &principal)? {
             // Any request to the authority records the member. One who only reads must be known too, to be removable.

@@ -15,7 +15,7 @@ use homestate_net::{DeviceKey, Invite};
 use crate::{
     Device, Error, LeafSubscription, Options, Result, Store,
     network::{self, Enrollment, build_credentials_error},
-    platform::{build_private_options, sync_directory},
+    platform::{build_private_options, rename_file, sync_directory},
 };
 
 /// The keys that an unfinished join has sent, each with the hash of the invite for which it was generated.
@@ -96,7 +96,7 @@ fn write_pending_keys(path: &Path, keys: &PendingKeys) -> Result<()> {
     let mut file = build_private_options().truncate(true).open(&temporary_path)?;
     file.write_all(&postcard::to_stdvec(keys)?)?;
     file.sync_all()?;
-    fs::rename(temporary_path, path)?;
+    rename_file(temporary_path, path)?;
     for directory in fs::canonicalize(path)?.ancestors().skip(1) {
         match sync_directory(directory) {
             // This join has created no entry in a directory that it cannot read or that is read-only.

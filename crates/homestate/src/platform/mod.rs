@@ -17,7 +17,7 @@ mod windows;
 compile_error!("homestate has files, locks and clocks only for Unix and Windows; see src/platform");
 
 pub use self::native::transport::{ProxyDialer, TcpDialer};
-pub(crate) use self::native::{clock::*, tasks::*, transport::Listener};
+pub(crate) use self::native::{clock::*, rename::rename_file, tasks::*, transport::Listener};
 #[cfg(unix)]
 pub(crate) use self::unix::{clock::*, files::*, lock_file::LockFile};
 #[cfg(windows)]

@@ -329,7 +329,7 @@ pub(super) fn replace_database(
             file.write_all_at(&page, offset)?;
         }
         file.sync_all()?;
-        fs::rename(&path, directory.join(REPLACEMENT_FILE))?;
+        platform::rename_file(&path, directory.join(REPLACEMENT_FILE))?;
         Ok::<_, Error>(())
     };
     build_file().inspect_err(|_| drop(remove_temporary_files(directory)))?;
@@ -345,7 +345,7 @@ fn install_replacement(directory: &Path, monitor: &Monitor) -> Result<()> {
         monitor.reset_files()?;
         // The old WAL must be gone before the new database takes its name.
         sync_directory()?;
-        fs::rename(replacement, directory.join(DATABASE_FILE))?;
+        platform::rename_file(replacement, directory.join(DATABASE_FILE))?;
         sync_directory()?;
     }
     Ok(())

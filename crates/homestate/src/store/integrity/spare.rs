@@ -12,7 +12,7 @@ use super::read_errors::{CONFIRMATION_DELAY, is_read_error, read_bytes_at};
 use crate::{
     Result,
     network::Enrollment,
-    platform::{sleep_blocking, sync_directory},
+    platform::{rename_file, sleep_blocking, sync_directory},
     store::{documents::PRINCIPAL, files, leaf, revocations},
 };
 
@@ -69,7 +69,7 @@ pub fn update_spare(connection: &Connection, directory: &Path, sync_to_disk: boo
     if sync_to_disk {
         file.sync_all()?;
     }
-    fs::rename(directory.join(TEMPORARY_FILE), directory.join(SPARE_FILE))?;
+    rename_file(directory.join(TEMPORARY_FILE), directory.join(SPARE_FILE))?;
     if sync_to_disk {
         sync_directory(directory)?;
     }

@@ -34,4 +34,4 @@ CPU time of a build of the library's tests for one target, once each, on a loade
 | Only SQLite optimized | 7.5 min | About 2 s for an action test |
 
 So CI builds without optimization and runs a part. With 70 action tests armv7 took 16 CPU minutes, so the stage has fewer. The only fault on 32 bits was in a test's helper, which took `usize` for 8 bytes. The test of mDNS
-found no peer under `qemu-arm`, which was not traced. It and the other peer tests, which have real timeouts, are not in that stage.
+found no peer under `qemu-arm`, which [lacks `IP_MULTICAST_IF`](bugs/k82-no-discovery-under-qemu.md). It and the other peer tests, which have real timeouts, are not in that stage.

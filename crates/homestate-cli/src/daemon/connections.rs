@@ -12,7 +12,8 @@ use axum::{
 };
 use futures::{FutureExt, StreamExt, future::ready, stream};
 use homestate_api::{
-    Error, ErrorCode, Operation, SubmitAction, Synchronize,
+    Access, Availability, CancelAction, CloseEffectStream, DelegatedWrite, Delete, Error, ErrorCode, ExplainAction,
+    FinishEffect, ListApprovals, Operation, Put, ReportOutcome, Write, find_operation,
     http::{CHANGE_STREAM_PATH, serve_connection_until},
 };
 use tokio::{
@@ -31,8 +32,18 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 const STALL_TIMEOUT: Duration = Duration::from_secs(8);
 /// During a stall this many further connections serve one request each, from the reserved descriptors.
 const MAX_OVERFLOW_CONNECTIONS: usize = 4;
-/// The operations that may wait for an effect, or have no end.
-const WAITING_OPERATIONS: [&str; 4] = [SubmitAction::NAME, Synchronize::NAME, CHANGE_STREAM_PATH, "effect/stream"];
+/// The operations with side effects that an overflow connection serves. The others may wait for an effect or the cloud.
+const OVERFLOW_WRITES: [&str; 9] = [
+    Put::NAME,
+    Delete::NAME,
+    Write::NAME,
+    DelegatedWrite::NAME,
+    ExplainAction::NAME,
+    CancelAction::NAME,
+    ReportOutcome::NAME,
+    FinishEffect::NAME,
+    CloseEffectStream::NAME,
+];
 
 /// Serves up to `max_connections` at a time until `stop` completes, and drains them. Beyond [`DRAIN_TIMEOUT`] it waits
 /// for the requests that are in a blocking call, because their tasks would panic if they resumed without a runtime.
@@ -76,13 +87,19 @@ pub async fn serve_clients(
 /// Frees the connection for the next one in the kernel's queue, which may be that of an effect's handler.
 async fn serve_overflow_request(request: Request, next: Next) -> impl IntoResponse {
     let response = match request.uri().path().strip_prefix("/v1/") {
-        Some(operation) if WAITING_OPERATIONS.contains(&operation) => {
+        Some(operation) if is_waiting_operation(operation) => {
             let message = "waiting clients occupy every connection of the daemon; the request has not run";
             Error::new(ErrorCode::Unavailable, message).into_response()
         }
         _ => next.run(request).await,
     };
     ([(header::CONNECTION, "close")], response)
+}
+
+fn is_waiting_operation(name: &str) -> bool {
+    let is_write = find_operation(Availability::Device, name).is_ok_and(|operation| operation.access == Access::Write);
+    (is_write && !OVERFLOW_WRITES.contains(&name))
+        || [ListApprovals::NAME, CHANGE_STREAM_PATH, "effect/stream"].contains(&name)
 }
 
 /// Makes an event stream fail when `drain` starts, because it has no end to wait for.
@@ -175,7 +192,14 @@ mod tests {
             .route("/v1/effect/finish", get(finish_effect));
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
-        let requests = [("action/submit", 200, MAX_CONNECTIONS), ("action/submit", 503, 10), ("get", 404, 10)];
+        let requests = [
+            ("action/submit", 200, MAX_CONNECTIONS),
+            ("action/submit", 503, 10),
+            ("action/submit-group", 503, 5),
+            ("erase", 503, 1),
+            ("put", 404, 1),
+            ("get", 404, 10),
+        ];
         let run_clients = async {
             let mut clients = Vec::new();
             for (operation, expected, count) in requests.into_iter().chain([("effect/finish", 200, 1)]) {

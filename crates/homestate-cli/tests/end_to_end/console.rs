@@ -308,9 +308,11 @@ fn console_shows_an_approvals_content_and_answers_it() {
         browser.wait_for_text("approvals", "Nothing waits");
         let order = crate::approvals::build_order(request_id)
             .to_string()
-            .replace("\"item\"", "\"ean\":18446744073709551617,\"item\"");
+            .replace("\"item\"", "\"ean\":18446744073709551617,\"item\":\"{television\",\"item\"");
         teenager.run_with_input(&["action", "submit", "-"], order).expect_json(3);
-        for text in ["headphones", "18446744073709551617", "90.00", "jonas on teenager"] {
+        for text in
+            ["{television", "item (repeated", "headphones", "18446744073709551617", "90.00", "jonas on teenager"]
+        {
             browser.wait_for_text("approvals", text);
         }
         browser.check_layout("approval", 360);

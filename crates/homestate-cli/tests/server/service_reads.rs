@@ -357,6 +357,19 @@ async fn large_actions_wait_for_their_decisions_without_memory() {
     }
 }
 
+#[tokio::test]
+async fn a_large_scheduled_action_does_not_wait_for_its_timeout() {
+    let cluster = Cluster::start().await;
+    let service = Service::create(&cluster).await;
+    let not_before =
+        homestate_core::contract::Timestamp(homestate::Clock::get_wall_time_ms(&homestate::SystemClock) + 86_400_000);
+    let action = json!({ "request_id": "1", "kind": "send_mail", "not_before": not_before });
+    let body = json!({ "action": action, "timeout_s": 3600 }).to_string() + &" ".repeat(1 << 20);
+    let response = read_response(service.send_request("POST", "action/submit", &body).await);
+    let (_, text) = tokio::time::timeout(TIMEOUT, response).await.unwrap();
+    assert_eq!(serde_json::from_str::<Value>(&text).unwrap()["reason"], "scheduled");
+}
+
 /// Gives `key` the value `first`, and 200 concurrent values of 1 MB. Returns the result of a `get` between them.
 async fn create_large_conflict(service: Service<'_>) -> Value {
     let token = service.call("get", json!({ "key": "key" })).await["token"].clone();

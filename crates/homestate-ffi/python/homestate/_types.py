@@ -148,6 +148,9 @@ class Action:
             value = getattr(self, name)
             if isinstance(value, Read):
                 object.__setattr__(self, name, [value] if value != "" else [])
+            elif not isinstance(value, Sequence):
+                # An iterator would be empty at the action's second use.
+                object.__setattr__(self, name, list(value))
 
 
 def _convert_writes(writes: Mapping[str, Value | None]) -> list[ffi.ActionWrite]:

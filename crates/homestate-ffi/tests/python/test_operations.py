@@ -70,3 +70,10 @@ def test_a_list_in_place_of_reads_covers_its_prefix(laptop: homestate.Device, us
     status = (laptop.begin_plan() if uses_plan else laptop).submit_action(action)
     assert status.changed_keys == ["rule/no-red-eye"]
     assert homestate.Action("hotel", "book", depends_on="trip").depends_on == ["trip"]
+
+
+def test_an_iterator_of_reads_is_declared_at_each_use(laptop: homestate.Device) -> None:
+    action = homestate.Action("trip", "book", reads=iter([laptop.get("rule/seat")]))  # type: ignore[arg-type]
+    laptop.explain_action(action)
+    laptop.put("rule/seat", "aisle")
+    assert laptop.submit_action(action).changed_keys == ["rule/seat"]

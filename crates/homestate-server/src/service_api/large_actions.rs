@@ -11,7 +11,7 @@ use axum::{
 };
 use bytes::Bytes;
 use homestate_api::{
-    ActionState, DEFAULT_ACTION_TIMEOUT_S, SubmitAction, convert_timeout,
+    ActionState, DEFAULT_ACTION_TIMEOUT_S, Reason, SubmitAction, convert_timeout,
     http::{MAX_BODY_BYTES, MemoryReservation, SMALL_BODY_BYTES},
 };
 use homestate_core::{HouseholdId, contract::ContentHash};
@@ -42,6 +42,7 @@ struct StatusRequest {
 #[derive(Deserialize)]
 struct Status {
     state: ActionState,
+    reason: Option<Reason>,
 }
 
 pub(crate) struct LargeAction {
@@ -89,8 +90,8 @@ impl LargeAction {
         while response.status() == StatusCode::OK && Instant::now() < self.deadline {
             let (head, body) = response.into_parts();
             let body = to_bytes(body, MAX_BODY_BYTES).await.map_err(NodeError::from_unavailable)?;
-            let Status { state } = serde_json::from_slice(&body).map_err(NodeError::from_unavailable)?;
-            if state != ActionState::Held {
+            let Status { state, reason } = serde_json::from_slice(&body).map_err(NodeError::from_unavailable)?;
+            if state != ActionState::Held || reason == Some(Reason::Scheduled) {
                 return Ok(Response::from_parts(head, body.into()));
             }
             drop((head, body));

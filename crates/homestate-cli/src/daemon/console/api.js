@@ -30,9 +30,24 @@ function keepRoundedNumber(_key, value, { source } = {}) {
   return typeof value === "number" && source !== undefined && String(value) !== source ? JSON.rawJSON(source) : value;
 }
 
+/** Renames each repeated key of an object in `text`. `JSON.parse` keeps only the last, and a handler may take the first. */
+function markRepeatedKeys(text) {
+  const objectKeys = [];
+  return text.replace(/("[^"\\]*(?:\\.[^"\\]*)*")(\s*:)?|[{}]/g, (token, string, colon) => {
+    if (token === "{") objectKeys.push(new Set());
+    if (token === "}") objectKeys.pop();
+    if (!colon) return token;
+    const keys = objectKeys.at(-1);
+    let key = JSON.parse(string);
+    while (keys.has(key)) key += ` (repeated as key ${keys.size + 1})`;
+    keys.add(key);
+    return `${JSON.stringify(key)}:`;
+  });
+}
+
 export async function callOperation(name, parameters = {}) {
   const response = await sendRequest(name, { method: "POST", body: JSON.stringify(parameters) });
-  return ["action/approvals", "action/audit"].includes(name) ? JSON.parse(await response.text(), keepRoundedNumber) : response.json();
+  return ["action/approvals", "action/audit"].includes(name) ? JSON.parse(markRepeatedKeys(await response.text()), keepRoundedNumber) : response.json();
 }
 
 /** Stops at the page that brings the entries to `neededCount`. */

@@ -4,6 +4,8 @@
 //! token, and a query's word becomes a phrase of them. Its tables end at Unicode 6.1, and it takes every later character
 //! for a letter without case, so separators and case are converted here.
 
+use std::borrow::Cow;
+
 use unicode_normalization::{UnicodeNormalization, char::is_combining_mark};
 
 /// A shorter word matches only itself.
@@ -26,8 +28,27 @@ fn is_unspaced(character: char) -> bool {
     )
 }
 
+/// Replaces the `T` and the `Z` of each ISO 8601 timestamp with a space, so that its date and its time are phrases.
+fn split_timestamps(text: &str) -> Cow<'_, str> {
+    let (bytes, mut output) = (text.as_bytes(), Cow::Borrowed(text));
+    for (index, _) in text.match_indices('-') {
+        let [_, b'0'..=b'3', b'0'..=b'9', b'T' | b't', b'0'..=b'2', b'0'..=b'9', ..] = bytes[index..] else { continue };
+        if !bytes[..index].last().is_some_and(u8::is_ascii_digit) {
+            continue;
+        }
+        let time = bytes[index + 4..].iter().take_while(|byte| byte.is_ascii_digit() || b":.,".contains(byte));
+        let end_index = index + 4 + time.count();
+        let zone_index = matches!(bytes.get(end_index), Some(b'Z' | b'z')).then_some(end_index);
+        for index in std::iter::once(index + 3).chain(zone_index) {
+            output.to_mut().replace_range(index..=index, " ");
+        }
+    }
+    output
+}
+
 /// Appends `text` in its compatibility form, and a space.
 pub(super) fn append_text(output: &mut String, text: &str) {
+    let text = &*split_timestamps(text);
     if text.is_ascii() {
         output.push_str(text);
     } else {

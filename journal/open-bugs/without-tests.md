@@ -29,7 +29,6 @@ Most of the bugs that the journal had recorded for 0.4.0 from reading alone have
 - Seen twice: erased values returned after a restore when only a damaged leaf had the erasure. `docs/sync.md` allows that, and `docs/erasure.md` suggests otherwise.
 - Seen: a lengthened webhook lease stays recorded after the store has recovered, and prolongs a restore.
 - Seen: after upgrades from 0.2.0 under faults, three checked runs had superseded or missing values. In two they all preceded the upgrade; the third is not traced.
-- `revoke-node --force` does not wait for partitioned shards, and `compute_min_map_versions` trusts a stale replica's voters.
 - `cluster status` ignores the archive's failures.
-- Restores may ignore the reserves of bytes and inodes. A deletion needs room in the WAL.
+- Restores may ignore the reserves of bytes and inodes.
 - Seen: nodes answer CORS preflights with 401.

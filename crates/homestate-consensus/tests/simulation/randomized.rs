@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, hash::Hasher, ops::Range, panic};
 
 use homestate_consensus::{
-    ClusterChange, ClusterMap, METADATA_SHARD, Options, Priority,
+    ClusterChange, ClusterMap, METADATA_SHARD, Options, Priority, ReplicaStatus,
     node::Request,
     simulation::{
         Checker, Disk, Network, World, build_node_info, degrade_network, end_faults, generate_world, inject_fault,
@@ -160,11 +160,13 @@ fn run_empty_zone_seed(seed: u64) -> World {
         degrade_network(&mut world);
         for step in 0..400 {
             submit_load(&mut world);
-            // Until both witnesses vote, the victims may be a majority.
+            // Until every survivor knows that only these four vote, the victims may be a majority.
             let has_two_witnesses = |shard| {
-                crate::outages::get_group(&mut world, shard).is_some_and(|group| {
-                    group.ready_voters.len() == 4 && group.voters.len() == 4 && group.witnesses.len() == 2
-                })
+                let is_current = |replica: ReplicaStatus| {
+                    replica.voters.len() == 4 && replica.witnesses.len() == 2 && replica.previous_voters.is_empty()
+                };
+                crate::outages::get_group(&mut world, shard).is_some_and(|group| group.ready_voters.len() == 4)
+                    && [1, 3, 4, 6].into_iter().all(|node| world.get_replica(node, shard).is_some_and(is_current))
             };
             if step == loss_step && ![0, 1, METADATA_SHARD].into_iter().all(has_two_witnesses) {
                 loss_step += 1;

@@ -6,7 +6,7 @@
 
 **Cause.** Only a private item of the authority marked the request as done, and no report returns that.
 
-**Fix.** The erasure's record does. A merge applies a reported record by its extent, so the job need not run again.
+**Fix.** The erasure's record does, if it has an extent. A merge applies a reported record by its extent, so the job need not run again.
 
 **Siblings.** A damaged store's report. A scope's deletion names the scope's id, so its repetition removes no later scope. `member remove` still has only a private
 item: its repetition would remove a member who was invited again between the lost reply and the restore. That was not run.

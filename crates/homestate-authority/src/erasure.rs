@@ -308,8 +308,9 @@ impl Evaluator<'_> {
         match request {
             Request::Erase { id, prefix } | Request::EraseDelegated { id, prefix, .. } => {
                 let name = format!("{id:016x}");
-                // After a restore a report may have returned the record. Its merge has removed what the erasure had.
-                if !overlay.get_versions(&format!("{RECORD_PREFIX}{name}"))?.is_absent() {
+                // After a restore a report may have returned the record. Its merge has removed the writes of its extent.
+                let record = overlay.get_item(&format!("{RECORD_PREFIX}{name}"))?;
+                if record.iter_values().any(|value| system::decode_value::<ErasureExtent>(value).is_ok()) {
                     return Ok(Response::Erased);
                 }
                 contract::check_erasure_permission(overlay, principal, delegation.as_ref(), &prefix)?;

@@ -13,6 +13,8 @@ use crate::{
     view::ItemView,
 };
 
+const HOLD_ERROR_START: &str = "until the hold after a cloud restore ends";
+
 /// As [`get_awaited_devices`], also for a hold of format version 1 that no authority has converted yet.
 pub fn inspect_hold(view: &mut dyn ItemView) -> Result<Option<Vec<DeviceId>>> {
     if get_restore_id(view)? != RestoreId::default() {
@@ -78,8 +80,18 @@ pub fn find_stored_write(
     }
 }
 
+/// Converts the `error` of a request that an earlier session had sent. The hold refuses it without a search for that copy.
+pub fn convert_repetition_error(error: Error) -> Error {
+    match error {
+        Error::PermissionDenied(message) if message.starts_with(HOLD_ERROR_START) => {
+            Error::Unavailable(format!("{message}; the request was sent before, and may have taken effect"))
+        }
+        error => error,
+    }
+}
+
 fn build_hold_error(principal: &Principal, restriction: &str, cause: &Cause) -> Error {
-    let message = format!("until the hold after a cloud restore ends, {restriction}; {}", cause.detail);
+    let message = format!("{HOLD_ERROR_START}, {restriction}; {}", cause.detail);
     if principal.has_store() { Error::PermissionDenied(message) } else { Error::Unavailable(message) }
 }
 

@@ -232,7 +232,7 @@ impl Driver<'_> {
         self.take_calls();
         for call in &mut self.calls[first_index..] {
             let exchange = link.modify_exchange();
-            call.request_id = call.request.clone().map(|request| exchange.send_request(request));
+            call.record_submission(call.request.clone().map(|request| exchange.send_request(request)));
             exchange.request_sync();
         }
     }
@@ -265,7 +265,7 @@ impl Driver<'_> {
                 }
                 Event::Response { id, result } => {
                     if let Some(call) = self.calls.iter_mut().find(|call| call.request_id == Some(id)) {
-                        (call.request, call.response) = (None, Some(result));
+                        call.record_response(result);
                     }
                     let is_complete = |call: &mut Call| call.is_synchronized && call.response.is_some();
                     self.calls.extract_if(.., is_complete).for_each(|call| call.finish(Ok(())));

@@ -21,6 +21,8 @@ pub(super) struct Call {
     pub request: Option<Request>,
     /// The id of the request in the current session.
     pub request_id: Option<u64>,
+    /// An earlier session has had the request.
+    pub is_resent: bool,
     pub response: Option<core::Result<Response>>,
     /// The sync that follows the request has completed before the response.
     pub is_synchronized: bool,
@@ -33,6 +35,16 @@ impl Call {
     pub fn add_report(&self, report: SyncReport) {
         let mut progress = self.progress.lock();
         progress.report = progress.report.combine(report, u64::saturating_add);
+    }
+
+    /// Call it when a session has taken the request under `request_id`.
+    pub fn record_submission(&mut self, request_id: Option<u64>) {
+        self.is_resent |= std::mem::replace(&mut self.request_id, request_id).is_some();
+    }
+
+    pub fn record_response(&mut self, result: core::Result<Response>) {
+        let result = if self.is_resent { result.map_err(core::recovery::convert_repetition_error) } else { result };
+        (self.request, self.response) = (None, Some(result));
     }
 
     /// An answered request has taken effect, so it succeeds even if the exchange then fails.
@@ -168,6 +180,7 @@ async fn run_call(
         state.new_calls.push(Call {
             request,
             request_id: None,
+            is_resent: false,
             response: None,
             is_synchronized: false,
             progress: progress.clone(),
@@ -205,4 +218,34 @@ fn record_timeout(context: &Context, progress: &mut CallProgress) {
             state.last_error.get_or_insert_with(|| format!("no answer from {addresses}; {CLOUD_ADVICE}")).clone()
         });
     });
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn restore_hold_denies_only_a_request_that_no_earlier_session_had() {
+        let hold_error = core::Error::PermissionDenied("until the hold after a cloud restore ends, no".to_owned());
+        let other_error = core::Error::PermissionDenied("only an owner may".to_owned());
+        for (session_count, error, is_denied) in
+            [(1, &hold_error, true), (2, &hold_error, false), (2, &other_error, true)]
+        {
+            let mut call = Call {
+                request: None,
+                request_id: None,
+                is_resent: false,
+                response: None,
+                is_synchronized: false,
+                progress: Arc::default(),
+                reply: oneshot::channel().0,
+            };
+            (0..session_count).for_each(|_| call.record_submission(Some(1)));
+            call.record_response(Err(error.clone()));
+            match call.response {
+                Some(Err(core::Error::PermissionDenied(_))) => assert!(is_denied),
+                response => assert!(!is_denied && matches!(response, Some(Err(core::Error::Unavailable(_))))),
+            }
+        }
+    }
 }

@@ -2,6 +2,7 @@
 
 use std::{fs, os::unix::fs::FileExt};
 
+use homestate_powerloss::{TrackedDirectory, build_preload_list, install_library};
 use serde_json::{Value, json};
 
 use crate::support::*;
@@ -49,6 +50,34 @@ fn a_flipped_bit_reaches_no_reader_replica_or_handler() {
     phone.call(&["sync"]);
     assert_eq!(phone.get_values("limit"), ["max=1000"]);
     assert!(fs::read_to_string(fixture.get_path("effect.json")).unwrap().contains("XY=1234"));
+}
+
+#[test]
+fn the_next_sync_repairs_what_verify_has_found_before_a_power_loss() {
+    let (fixture, library_directory) = (Fixture::start(), tempfile::tempdir().unwrap());
+    let preload_list = build_preload_list(&install_library(library_directory.path()).unwrap());
+    let [laptop] = fixture.join_owners(["laptop"]);
+    // Only a read of this value finds damage in the middle of its pages.
+    let value = String::from_iter(
+        (0..4000u64)
+            .map(|index| format!("{:016x}", index.wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(index as u32))),
+    );
+    laptop.call(&["put", "note", &value]);
+    laptop.call(&["sync"]);
+    laptop.call(&["compact"]);
+    let path = laptop.directory.join("store.sqlite");
+    let bytes = fs::read(&path).unwrap();
+    // The page with the fewest zeros is full of the value.
+    let pages = bytes.chunks(4096).enumerate();
+    let (index, _) = pages.min_by_key(|(_, page)| page.iter().filter(|byte| **byte == 0).count()).unwrap();
+    fs::File::options().write(true).open(&path).unwrap().write_all_at(&[0; 64], index as u64 * 4096 + 2000).unwrap();
+
+    let tracked_directory = TrackedDirectory::start(&laptop.directory).unwrap();
+    let output = laptop.build_command(PROGRAM).arg("verify").env("LD_PRELOAD", &preload_list).output().unwrap();
+    assert_eq!(output.status.code(), Some(1), "{output:?}");
+    assert!(tracked_directory.discard_unsynced_writes().unwrap().intercepted_count > 0);
+    laptop.call(&["sync"]);
+    assert_eq!(laptop.get_values("note"), [value]);
 }
 
 #[test]

@@ -255,7 +255,8 @@ impl Monitor {
             && let Some(record) = &mut self.commits.lock().confirmed
         {
             record.is_damaged = self.is_damaged();
-            if let Err(error) = record.write_file(&self.lock_file.lock(), false) {
+            // A lost flag would make the next sync skip the repair.
+            if let Err(error) = record.write_file(&self.lock_file.lock(), is_damaged && self.is_sync_enabled()) {
                 tracing::debug!(%error, "cannot store the damage flag in {LOCK_FILE}");
             }
         }

@@ -17,5 +17,5 @@ write, a removed device's, and one that only a model's rights forbid.
 **Cost.** One read of the policy for each relayed batch.
 
 **Found later** by a model tester of the fixes. A peer's erasure of the replaced value removed the flag, which is fixed
-(`a_forbidden_put_stays_flagged_when_a_peer_brings_the_erasure_of_what_it_replaced`). Open, as K12: if an owner resolves the conflict
-before the upload, the cloud's marker has a new version, and brings the conflict back once.
+(`a_forbidden_put_stays_flagged_when_a_peer_brings_the_erasure_of_what_it_replaced`). The cloud also
+[undid an offline resolution](resolved-peer-conflict-returns.md).

@@ -30,6 +30,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::overwrites::UploadedOverwrites;
 use super::{
+    marker_origins::Resolutions,
     markers::{Candidate, CopiedVersions, append_with_markers},
     overlay::Overlay,
     reverted_reports::UploadedReports,
@@ -158,6 +159,9 @@ pub(super) fn ingest_batch(
     obsolete_writes.append(&mut OverwrittenWrites::find_writes(overlay, &batch)?);
     let obsolete_versions: FxHashSet<_> = obsolete_writes.iter().map(|(_, version)| *version).collect();
     let (mut supersedes_copy, mut batch_records) = (false, Vec::new());
+    // A report has its own markers, and its copies supersede their originals without resolving anything.
+    let is_report = rules.fork.is_some() || rules.leaf_versions.is_some();
+    let mut resolutions = (!is_report).then(|| Resolutions::load(overlay)).transpose()?;
     batch.visit_writes(|entry, value| {
         let (header, transaction_index) = (entry.header, next_transaction_index);
         if header.ends_transaction {
@@ -178,8 +182,11 @@ pub(super) fn ingest_batch(
         if header.find_carried_version().is_some() && rules.positioned_versions.contains(header.version) {
             return Ok(());
         }
-        let is_unauthorized =
-            rules.removed_devices.contains(&header.device) || writers.is_forbidden(overlay, &header)?;
+        let is_removed = rules.removed_devices.contains(&header.device);
+        let is_unauthorized = is_removed || writers.is_forbidden(overlay, &header)?;
+        if let Some(resolutions) = resolutions.as_mut().filter(|_| !may_be_copy_version(header.version)) {
+            resolutions.add_write(&header, is_unauthorized);
+        }
         supersedes_copy |= header.supersedes.iter().copied().any(may_be_copy_version);
         let predecessors = header.supersedes.iter().filter(|version| !is_unauthorized && skipped.contains(**version));
         overwritten.extend(predecessors.map(|version| (header.key.to_owned(), *version)));
@@ -210,6 +217,7 @@ pub(super) fn ingest_batch(
                 supersedes,
                 operation,
                 is_unauthorized,
+                is_removed,
                 may_hide_delete,
                 transaction_index,
             });
@@ -251,6 +259,7 @@ pub(super) fn ingest_batch(
         obsolete_writes.append(&mut find_originals_of_replaced_copies(overlay, &batch, is_authorized)?);
     }
     retire_copies(overlay, skipped, &overwritten)?;
+    obsolete_writes.extend(resolutions.map_or(Ok(Vec::new()), |resolutions| resolutions.take_markers(overlay))?);
     if !obsolete_writes.is_empty() {
         overlay.run_transaction(DeviceId::CLOUD, |overlay| retire_live_versions(overlay, obsolete_writes))?;
     }

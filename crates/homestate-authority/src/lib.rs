@@ -29,6 +29,7 @@ mod item_cache;
 mod key_index;
 mod leaves;
 mod maintenance;
+mod marker_origins;
 mod markers;
 mod members;
 mod overlay;

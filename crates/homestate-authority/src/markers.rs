@@ -14,7 +14,7 @@ use homestate_core::{
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{overlay::Overlay, quota_enforcer::count_write_bytes};
+use super::{marker_origins::record_origins, overlay::Overlay, quota_enforcer::count_write_bytes};
 
 /// The versions that have a marker for the batch that is waiting. It only spares later rounds their lookups.
 pub(super) type CopiedVersions = FxHashSet<Version>;
@@ -27,6 +27,7 @@ pub(super) struct Candidate {
     pub operation: Operation,
     /// Its device was removed, or the policy does not let it write the key.
     pub is_unauthorized: bool,
+    pub is_removed: bool,
     /// It may be concurrent with a purged delete.
     pub may_hide_delete: bool,
     /// The index in the batch of the first write of its transaction.
@@ -40,6 +41,8 @@ struct ConflictSibling<'a> {
     ends_transaction: bool,
     key: &'a str,
     value: Option<Bytes>,
+    /// The write that the marker copies, or else the put that it flags.
+    origin: Version,
 }
 
 /// Appends `batch` with the markers of its `candidates`. Returns `false` if the round has room only for markers.
@@ -50,7 +53,9 @@ pub(super) fn append_with_markers(
     copied_versions: &mut CopiedVersions,
 ) -> Result<bool> {
     // The items are read first, because a read costs more with each write of the round.
-    let (mut markers, is_complete) = copy_logged_values(overlay, &batch, candidates, copied_versions)?;
+    let mut reused_markers = Vec::new();
+    let (mut markers, is_complete) =
+        copy_logged_values(overlay, &batch, candidates, copied_versions, &mut reused_markers)?;
     if is_complete {
         let batch_values = find_overwritten_values(&batch, candidates)?;
         markers.extend(select_markers(overlay, candidates, &batch_values, std::mem::take(copied_versions))?);
@@ -63,7 +68,14 @@ pub(super) fn append_with_markers(
         .collect();
     let versions = markers.iter().zip(insert_markers(overlay, is_complete.then_some(batch), &markers)?);
     let rule_markers = versions.filter(|(marker, _)| marker.value.is_some() || !purged_keys.contains(marker.key));
-    record_rule_markers(overlay, &Vec::from_iter(rule_markers.map(|(_, version)| version)))?;
+    let rule_markers = Vec::from_iter(rule_markers);
+    record_rule_markers(overlay, &Vec::from_iter(rule_markers.iter().map(|(_, version)| *version)))?;
+    // No device flags a removed one's writes itself, and those would displace the others.
+    let forbidden = candidates.iter().filter(|candidate| candidate.is_unauthorized && !candidate.is_removed);
+    let forbidden_keys: FxHashSet<_> = forbidden.map(|candidate| candidate.key.as_str()).collect();
+    let recorded = rule_markers.iter().filter(|(marker, _)| forbidden_keys.contains(marker.key));
+    let origins = Vec::from_iter(recorded.map(|(marker, version)| (*version, marker.origin)));
+    record_origins(overlay, &origins, &reused_markers)?;
     Ok(is_complete)
 }
 
@@ -110,12 +122,13 @@ fn insert_markers(
 }
 
 /// Returns a marker for each value of the log that an unauthorized write supersedes, as far as the round has room, and
-/// whether all then have one.
+/// whether all then have one. `reused_markers` gets each earlier marker that has such a value, with that write.
 fn copy_logged_values<'a>(
     overlay: &mut Overlay<'_>,
     batch: &Batch,
     candidates: &'a [Candidate],
     copied_versions: &mut CopiedVersions,
+    reused_markers: &mut Vec<(Version, Version)>,
 ) -> Result<(Vec<ConflictSibling<'a>>, bool)> {
     let (mut markers, mut free_bytes) = (Vec::new(), overlay.count_free_bytes());
     let mut unauthorized = candidates.iter().filter(|candidate| candidate.is_unauthorized).peekable();
@@ -144,12 +157,20 @@ fn copy_logged_values<'a>(
             }
             let Some(value) = overlay.load_value(key, original)? else { continue };
             let later_markers = logged_markers.iter().copied().filter(|live| live.position > original.position);
-            if overlay.find_equal_value(key, later_markers, &value)?.is_none() {
+            if let Some(marker) = overlay.find_equal_value(key, later_markers, &value)? {
+                reused_markers.push((marker, original.version));
+            } else {
                 if free_bytes == 0 {
                     return Ok((markers, false));
                 }
                 free_bytes = free_bytes.saturating_sub(count_write_bytes(key, value.len()));
-                markers.push(ConflictSibling { index: 0, ends_transaction: false, key, value: Some(value) });
+                markers.push(ConflictSibling {
+                    index: 0,
+                    ends_transaction: false,
+                    key,
+                    value: Some(value),
+                    origin: original.version,
+                });
             }
             copied_versions.insert(original.version);
         }
@@ -185,7 +206,9 @@ fn select_markers<'a>(
     let unauthorized = candidates.iter().filter(|candidate| candidate.is_unauthorized);
     let unauthorized_versions: FxHashSet<_> = unauthorized.map(|candidate| candidate.version).collect();
     let mut deleted_keys = FxHashSet::default();
-    for Candidate { key, supersedes, operation, is_unauthorized, transaction_index, .. } in candidates {
+    for Candidate { version: own_version, key, supersedes, operation, is_unauthorized, transaction_index, .. } in
+        candidates
+    {
         // Every value that an unauthorized write supersedes stays beside it.
         for version in supersedes.iter().filter(|_| *is_unauthorized) {
             if let Some((value_index, value)) = batch_values.get(version).filter(|_| copied_versions.insert(*version)) {
@@ -196,6 +219,7 @@ fn select_markers<'a>(
                     ends_transaction,
                     key,
                     value: Some(value.clone()),
+                    origin: *version,
                 });
             }
         }
@@ -215,7 +239,7 @@ fn select_markers<'a>(
                 continue;
             }
             // The put may bring back an item whose tombstone was purged.
-            markers.push(ConflictSibling { index: 0, ends_transaction: false, key, value: None });
+            markers.push(ConflictSibling { index: 0, ends_transaction: false, key, value: None, origin: *own_version });
             deleted_keys.insert(key);
         }
         settled_keys.insert((key, is_unauthorized));

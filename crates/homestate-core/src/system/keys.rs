@@ -249,6 +249,8 @@ declare_system_keys! {
     MemberRemoval = "member-removal", Authority, Authority, First;
     /// That a device was removed outside a restore hold.
     FinalRemoval = "final-removal", Authority, Authority, First;
+    /// The writes for which the recent markers of forbidden writes stand.
+    MarkerOrigins = "marker-origins", Authority, Authority, First;
     /// The devices that are leaves.
     Leaves = "leaves", Authority, Authority, First;
     /// What a leaf has reported after a restore.

@@ -279,6 +279,36 @@ fn a_peers_write_that_the_policy_forbids_is_a_conflict() {
 }
 
 #[test]
+fn an_owners_write_that_replaces_a_value_also_replaces_the_clouds_copy_of_it() {
+    for (is_flagged_first, has_seen_write) in [(false, true), (true, true), (true, false)] {
+        let mut world = World::create();
+        let keys = ["rule/replaced", "rule/deleted", "rule/new"];
+        keys[..2].iter().for_each(|key| _ = put(&world, LAPTOP, key, "old"));
+        (0..2).for_each(|_| world.sync_all());
+        let policy =
+            serde_json::from_str(r#"{"kinds": {"*": {}}, "writers": {"rule/": {"roles": ["owner"]}}}"#).unwrap();
+        world.send_request(contract::Request::SetPolicy(policy)).unwrap();
+        world.sync(PHONE);
+        ["rule/replaced", "rule/new"].into_iter().for_each(|key| _ = put(&world, WATCH, key, "child"));
+        world.get_store(WATCH).get("rule/deleted").unwrap();
+        world.get_store(WATCH).delete("rule/deleted").unwrap();
+        if has_seen_write {
+            world.sync_peers(PHONE, WATCH);
+        }
+        if is_flagged_first {
+            world.sync(WATCH);
+        }
+        keys.iter().for_each(|key| _ = put(&world, PHONE, key, "owner"));
+        (0..2).for_each(|_| world.sync_all());
+        for (index, key) in [LAPTOP, PHONE, WATCH].into_iter().flat_map(|index| keys.map(|key| (index, key))) {
+            let expected = if has_seen_write || key == "rule/deleted" { &["owner"][..] } else { &["child", "owner"] };
+            assert_eq!(read_values(&world, index, key), expected, "{key}, {is_flagged_first}, {has_seen_write}");
+            assert_eq!(world.get_store(index).get(key).unwrap().item.is_conflict(), !has_seen_write, "{key}");
+        }
+    }
+}
+
+#[test]
 fn a_forbidden_put_stays_flagged_when_a_peer_brings_the_erasure_of_what_it_replaced() {
     let mut world = World::create();
     put(&world, LAPTOP, "rule/door", "owner");

@@ -17,7 +17,14 @@ device's gated commit: the authority does not know who has seen a local one thro
 **Test.** `late_write_of_a_copied_store_contests_a_commit_whose_watch_has_ended` failed without the fix.
 `late_write_contests_many_commits_in_small_rounds_and_one_whose_audit_omits_the_read` was run only with it.
 
+**Regression.** The first version also flagged a single store's commits for the success write of its own action that had waited a week (simulator seeds
+5500000148 and 5500000179). A device's writes now count against its own commits only if it has had copies:
+`write_of_an_action_that_waits_for_weeks_contests_no_commit_of_its_own_store`.
+
+**A commit that arrives late.** A store without its guard searched for its unwatched commits for 7 days, and missed one that a peer uploaded later. The search
+now also awaits every other device, as a watch does. `store_without_its_guard_watches_a_commit_that_a_peer_uploads_after_a_week` failed without that.
+
 **Cost.** Once a household has recorded positions, a round scans its uploads' headers and reads one item for each device. A round with a late write reads
 every action record. Neither was timed.
 
-**Not covered.** Commits that have become summaries, and a household whose only device has never been asked for its position.
+**Not covered.** Commits that have become summaries, whose reads no replica has, and a household whose only device has never been asked for its position.

@@ -3,13 +3,13 @@
 //! A watch ends once each device has recorded a later position. Another store of that device, such as a copy, may then still
 //! upload a write from before the commit. The authority compares such a write with the reads in the actions' records.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{ContestedWatches, ContestingWrites, MAX_NAMED_CHANGES, WATCH_DURATION_MS};
 use crate::{
     DeviceId, Position, Result,
     batch::{Operation, WriteHeader},
-    contract::{ActionRecord, Consistency, ContestState, ContestedCause, get_record_position},
+    contract::{ActionRecord, Consistency, ContestState, ContestedCause, get_record_position, has_had_copies},
     membership::synced_position::get_device_position,
     model::{
         record::visit_records,
@@ -29,8 +29,12 @@ struct LateWrite {
 #[derive(Default)]
 pub struct LateWrites {
     synced_positions: BTreeMap<DeviceId, Position>,
-    /// The oldest delete and the oldest put of each key. The flag is true for a delete.
-    writes: BTreeMap<(String, bool), LateWrite>,
+    /// Those of their devices that have had several stores. A single store's writes contest none of its own commits.
+    copied_devices: BTreeSet<DeviceId>,
+    /// Of each device's late writes.
+    oldest_reads: BTreeMap<DeviceId, Position>,
+    /// Each device's oldest delete and oldest put of each key. The flag is true for a delete.
+    writes: BTreeMap<(String, bool, DeviceId), LateWrite>,
 }
 
 impl LateWrites {
@@ -47,7 +51,10 @@ impl LateWrites {
         }
         for &(device, read_position) in oldest_reads.iter().filter(|(device, _)| *device != DeviceId::CLOUD) {
             let position = get_device_position(view, device)?;
-            late.synced_positions.extend((read_position < position).then_some((device, position)));
+            if read_position < position {
+                late.synced_positions.insert(device, position);
+                late.copied_devices.extend(has_had_copies(view, device)?.then_some(device));
+            }
         }
         Ok((!late.synced_positions.is_empty()).then_some(late))
     }
@@ -58,7 +65,9 @@ impl LateWrites {
             && !header.has_unknown_read()
             && header.find_carried_version().is_none()
         {
-            let key = (header.key.to_owned(), header.operation == Operation::Delete);
+            let key = (header.key.to_owned(), header.operation == Operation::Delete, device);
+            let oldest_read = self.oldest_reads.entry(device).or_insert(read_position);
+            *oldest_read = read_position.min(*oldest_read);
             if self.writes.get(&key).is_none_or(|known| read_position < known.read_position) {
                 self.writes.insert(key, LateWrite { device, read_position, timestamp_ms });
             }
@@ -68,19 +77,22 @@ impl LateWrites {
     /// Returns the commits of more than [`WATCH_DURATION_MS`] ago that the writes contest, by the positions of their records.
     pub fn find_contested(&self, view: &mut dyn ItemView, now_ms: i64) -> Result<ContestedWatches> {
         let mut contested = ContestedWatches::new();
-        let Some(oldest_read) = self.writes.values().map(|write| write.read_position).min() else {
+        if self.writes.is_empty() {
             return Ok(contested);
-        };
+        }
         visit_records(view, |view, (id, record)| {
             let Some(content) = find_unwatched_reads(&record, now_ms) else { return Ok(()) };
             let Some(record_position) = get_record_position(view, &id)? else { return Ok(()) };
             // A device's own commit becomes visible with its record, or earlier through a peer.
             let is_gated = record.get_commit().is_some_and(|commit| commit.class == Consistency::Gated);
             let commit_position = if is_gated { record.position + 1 } else { record_position };
-            if oldest_read >= commit_position {
+            let is_concurrent = |device: DeviceId, read_position: Position| {
+                read_position < commit_position && (device != id.device || self.copied_devices.contains(&device))
+            };
+            if !self.oldest_reads.iter().any(|(device, read_position)| is_concurrent(*device, *read_position)) {
                 return Ok(());
             }
-            let writes = self.find_contesting_writes(&content, commit_position);
+            let writes = self.find_contesting_writes(&content, is_concurrent);
             let is_proven = is_gated && writes.0.iter().any(|(_, device, _)| *device != id.device);
             if !writes.0.is_empty() || content.read_count > content.reads.len() {
                 let cause = if is_proven { ContestedCause::Write } else { ContestedCause::Unverifiable };
@@ -91,15 +103,19 @@ impl LateWrites {
         Ok(contested)
     }
 
-    fn find_contesting_writes(&self, content: &TrailContent, commit_position: Position) -> ContestingWrites {
+    fn find_contesting_writes(
+        &self,
+        content: &TrailContent,
+        is_concurrent: impl Fn(DeviceId, Position) -> bool,
+    ) -> ContestingWrites {
         let mut contesting = BTreeMap::new();
         for (read, _) in &content.reads {
-            let candidates = self.writes.range((read.get_name().to_owned(), false)..);
-            let candidates = candidates.take_while(|((key, _), _)| key.starts_with(read.get_name()));
-            let changes = candidates.filter(|((key, is_delete), write)| {
-                write.read_position < commit_position && read.is_changed_by(key, *is_delete)
+            let candidates = self.writes.range((read.get_name().to_owned(), false, DeviceId(0))..);
+            let candidates = candidates.take_while(|((key, ..), _)| key.starts_with(read.get_name()));
+            let changes = candidates.filter(|((key, is_delete, _), write)| {
+                is_concurrent(write.device, write.read_position) && read.is_changed_by(key, *is_delete)
             });
-            contesting.extend(changes.map(|((key, _), write)| (key, write)).take(MAX_NAMED_CHANGES));
+            contesting.extend(changes.map(|((key, ..), write)| (key, write)).take(MAX_NAMED_CHANGES));
         }
         let named = contesting.into_iter().take(MAX_NAMED_CHANGES);
         ContestingWrites(named.map(|(key, write)| (key.clone(), write.device, write.timestamp_ms)).collect())

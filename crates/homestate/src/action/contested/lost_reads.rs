@@ -13,7 +13,7 @@ use homestate_core::{
     },
     erasure::Erasures,
     knowledge::VersionVector,
-    membership::synced_position::get_synced_position,
+    membership::synced_position::{get_synced_position, request_positions},
     restore::{get_awaited_devices, get_state},
     token::{Read, ReadSet},
     view::ItemView,
@@ -36,6 +36,10 @@ use crate::{
 /// Has the position after which a commit of this device may lack its watch, until the [`Search`] ends.
 const UNWATCHED_POSITION_DOCUMENT: &str = "action/unwatched-position";
 const SEARCH_DOCUMENT: &str = "action/unwatched-search";
+/// Has the position that every other device must have received before the search ends.
+const AWAITED_POSITION_DOCUMENT: &str = "action/unwatched-awaited";
+/// From this age a search asks the other devices for their positions, so that one which syncs daily does not prolong it.
+const REQUEST_AGE_MS: i64 = WATCH_DURATION_MS / 2;
 
 /// The search for the commits that lack a watch. Each confirmed sync continues it, because a peer, a report to a restored
 /// cloud or a session of the lost store may deliver one later.
@@ -46,13 +50,31 @@ struct Search {
     started_at: LocalTime,
 }
 
+/// Reports whether every other device has synchronized since the search began, and so has uploaded the commits that it had
+/// from the former store. Otherwise it asks them to.
+fn have_peers_synced(transaction: &mut StoreTransaction<'_>, search_age_ms: i64) -> Result<bool> {
+    let (device, cursor_position) =
+        (transaction.get_store().get_principal().device, transaction.get_knowledge()?.cursor.position);
+    let position = transaction.read_document(AWAITED_POSITION_DOCUMENT)?.unwrap_or(Position::MAX).min(cursor_position);
+    update_document(transaction, AWAITED_POSITION_DOCUMENT, &position)?;
+    if search_age_ms <= REQUEST_AGE_MS {
+        return Ok(false);
+    }
+    if get_synced_position(transaction, device)? >= position {
+        return Ok(true);
+    }
+    request_positions(transaction, position)?;
+    transaction.end_local_transaction().map(|()| false)
+}
+
 impl Search {
     /// Outside a restore hold it lasts as long as a watch, unless the former store turns out to exist.
     fn has_ended(&self, transaction: &mut StoreTransaction<'_>, now: LocalTime) -> Result<bool> {
         let device = transaction.get_store().get_principal().device;
+        let age_ms = now.estimate_age_ms(self.started_at);
         Ok(get_awaited_devices(transaction)?.is_none()
-            && (now.estimate_age_ms(self.started_at) > WATCH_DURATION_MS
-                || have_stores_coexisted(transaction, device, Position::MAX)?))
+            && (have_stores_coexisted(transaction, device, Position::MAX)?
+                || (have_peers_synced(transaction, age_ms)? && age_ms > WATCH_DURATION_MS)))
     }
 }
 
@@ -116,6 +138,7 @@ impl Watches {
             let device = transaction.get_store().get_principal().device;
             position = get_synced_position(transaction, device)?;
         }
+        transaction.delete_document(AWAITED_POSITION_DOCUMENT)?;
         if read_unwatched_position(transaction)?.is_none_or(|recorded| position < recorded) {
             transaction.delete_document(SEARCH_DOCUMENT)?;
             return transaction.write_document(UNWATCHED_POSITION_DOCUMENT, &position);
@@ -157,7 +180,7 @@ impl Watches {
         let started_at = earlier.as_ref().map_or(now, |search| search.started_at);
         let search = Search { position: transaction.get_knowledge()?.cursor.position, started_at };
         if search.has_ended(transaction, now)? {
-            [UNWATCHED_POSITION_DOCUMENT, SEARCH_DOCUMENT]
+            [UNWATCHED_POSITION_DOCUMENT, SEARCH_DOCUMENT, AWAITED_POSITION_DOCUMENT]
                 .into_iter()
                 .try_for_each(|name| transaction.delete_document(name))?;
         } else {

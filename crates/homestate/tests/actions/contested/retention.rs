@@ -246,3 +246,28 @@ fn late_write_contests_many_commits_in_small_rounds_and_one_whose_audit_omits_th
         }
     }
 }
+
+#[test]
+fn store_without_its_guard_watches_a_commit_that_a_peer_uploads_after_a_week() {
+    let mut world = World::create();
+    let moved = world.copy_device(LAPTOP);
+    assert_committed(&world.submit(LAPTOP, build_reading_action(&world, "wake", "timer", "rule/")));
+    world.sync_peers(LAPTOP, WATCH);
+    world.get_store(PHONE).put("rule/quiet", "21:00").unwrap();
+    pass_days(&mut world, 10, &[moved, PHONE]);
+    pass_days(&mut world, 3, &[WATCH, moved, PHONE]);
+    assert_eq!(world.get_status(moved, "wake").contested_cause, Some(ContestedCause::Unverifiable));
+    let search_count = world.get_store(moved).read(|transaction| transaction.count_documents("action/unwatched-"));
+    assert_eq!(search_count.unwrap(), 0);
+}
+
+#[test]
+fn write_of_an_action_that_waits_for_weeks_contests_no_commit_of_its_own_store() {
+    let mut world = World::create();
+    let writes_on_success = crate::sequences::build_writes("rule/flights", "booked");
+    world.submit_and_sync(LAPTOP, Action { writes_on_success, ..Action::new("book", "book") });
+    Submitter::Gated.commit(&mut world, "trip", "rule/");
+    pass_days(&mut world, 12, &[LAPTOP, PHONE, WATCH]);
+    world.get_store(LAPTOP).report_outcome("book", Outcome::Succeeded.into()).unwrap();
+    assert_eq!(list_causes(&mut world, ["trip"]), [None]);
+}

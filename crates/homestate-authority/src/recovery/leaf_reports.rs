@@ -3,7 +3,7 @@
 //! A leaf continues its report in each session until it has reloaded. Only the writes that are new are stored.
 
 use homestate_core::{
-    DeviceId, Error, Principal, Result, Role,
+    DeviceId, Error, Position, Principal, Result, Role,
     batch::{Batch, Operation},
     enrollment,
     knowledge::VersionVector,
@@ -34,17 +34,27 @@ pub(super) struct StagedReport {
     /// See [`LeafReportPart::End`]. It is a trailer, which the reports of release 0.4.0 lack.
     #[serde(skip)]
     pub extent: Option<ReportExtent>,
+    /// Present if this is only the end of a report, which another store of the device has followed with its own before the merge.
+    /// The device's report has the batches of both. It follows `extent` in the trailer.
+    #[serde(skip)]
+    replaced_position: Option<Position>,
 }
 
 impl SystemValue for StagedReport {
     fn append_trailer(&self, bytes: &mut Vec<u8>) -> Result<()> {
         bytes.extend(self.extent.as_ref().map(postcard::to_stdvec).transpose()?.unwrap_or_default());
+        bytes.extend(self.replaced_position.as_ref().map(postcard::to_stdvec).transpose()?.unwrap_or_default());
         Ok(())
     }
 
     fn decode_current(document: &[u8]) -> Result<Self> {
         let (report, trailer): (Self, _) = postcard::take_from_bytes(document)?;
-        Ok(Self { extent: (!trailer.is_empty()).then(|| postcard::from_bytes(trailer)).transpose()?, ..report })
+        if trailer.is_empty() {
+            return Ok(report);
+        }
+        let (extent, trailer) = postcard::take_from_bytes(trailer)?;
+        let replaced_position = (!trailer.is_empty()).then(|| postcard::from_bytes(trailer)).transpose()?;
+        Ok(Self { extent: Some(extent), replaced_position, ..report })
     }
 }
 
@@ -59,7 +69,8 @@ impl StagedReport {
     }
 
     fn build_key(&self) -> String {
-        format!("{REPORT_PREFIX}{}", self.principal.device)
+        let suffix = self.replaced_position.map(|position| format!("/{position}")).unwrap_or_default();
+        format!("{REPORT_PREFIX}{}{suffix}", self.principal.device)
     }
 
     fn build_batch_key(&self, index: u64) -> String {
@@ -68,6 +79,28 @@ impl StagedReport {
 
     fn store(&self, overlay: &mut Overlay<'_>) -> Result<()> {
         overlay.replace_authority_only_item(&self.build_key(), Some(system::encode_value(self)?))
+    }
+
+    /// Takes the last part. An intact store's end that awaits its merge stays in effect, because it may be another store's.
+    fn record_end(
+        &mut self,
+        overlay: &mut Overlay<'_>,
+        superseded: SupersededWrites,
+        extent: Option<ReportExtent>,
+    ) -> Result<()> {
+        if self.is_complete && self.extent.is_some() {
+            if extent.is_none() {
+                return Ok(());
+            }
+            if (&self.superseded, &self.extent) != (&superseded, &extent) {
+                let (batch_count, last_versions) = Default::default();
+                let replaced_position = Some(overlay.get_head_position());
+                Self { batch_count, last_versions, replaced_position, ..self.clone() }.store(overlay)?;
+            }
+        }
+        self.is_complete |= self.batch_count > 0 || (extent.is_some() && self.superseded != superseded);
+        (self.superseded, self.extent) = (superseded, extent);
+        Ok(())
     }
 
     /// Reports whether a merge has anything to take from this report.
@@ -85,7 +118,10 @@ impl StagedReport {
             overlay.replace_authority_only_item(&self.build_batch_key(index), None)?;
         }
         self.is_complete = false;
-        self.store(overlay)
+        match self.replaced_position {
+            Some(_) => overlay.replace_authority_only_item(&self.build_key(), None),
+            None => self.store(overlay),
+        }
     }
 }
 
@@ -121,7 +157,15 @@ impl Evaluator<'_> {
         let stored = StagedReport::load(&mut self.overlay, principal.device)?;
         let mut report = stored.clone().unwrap_or_else(|| {
             let (batch_count, last_versions, is_complete, superseded, extent) = Default::default();
-            StagedReport { principal, batch_count, last_versions, is_complete, superseded, extent }
+            StagedReport {
+                principal,
+                batch_count,
+                last_versions,
+                is_complete,
+                superseded,
+                extent,
+                replaced_position: None,
+            }
         });
         match part {
             LeafReportPart::Writes(batch) => {
@@ -131,8 +175,7 @@ impl Evaluator<'_> {
             }
             LeafReportPart::End { superseded, extent } => {
                 superseded.decode_sequences()?;
-                report.is_complete |= report.batch_count > 0 || (extent.is_some() && report.superseded != superseded);
-                (report.superseded, report.extent) = (superseded, extent);
+                report.record_end(&mut self.overlay, superseded, extent)?;
                 let device = report.principal.device;
                 self.overlay.run_transaction(DeviceId::CLOUD, |overlay| StagedLeaves::add_device(overlay, device))?;
                 session.has_leaf_report = true;

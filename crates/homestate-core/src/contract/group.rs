@@ -96,6 +96,8 @@ pub(super) fn evaluate_group(context: &mut Context<'_>, input: GateInput) -> Res
     let submissions = Vec::from_iter(members.inputs.iter().map(|input| &input.content.submission));
     let needs = get_policy(context.transaction)?.list_approval_needs(&submissions);
     evaluations.iter_mut().zip(needs).for_each(|(evaluation, is_needed)| evaluation.needs_approval = is_needed);
+    let returned_writes = Vec::from_iter(evaluations.iter().flat_map(|evaluation| evaluation.returned_writes.clone()));
+    evaluations.iter_mut().for_each(|evaluation| evaluation.returned_writes.clone_from(&returned_writes));
     let own_index = members.inputs.iter().position(|input| input.id == id).expect("the group lists the action");
     let result = check_group(context, &members, &evaluations, &mut waits)?;
     let position = context.transaction.get_knowledge()?.cursor.position;

@@ -32,7 +32,7 @@ fn find_equal_writes(
 }
 
 /// Returns the live writes that a lost commit of the action of `input` has made, or one of a held action that
-/// depends on it or is in its group.
+/// depends on it.
 /// Of two actions with equal writes from before the restore, the first to commit takes them, and makes the other stale.
 pub(super) fn find_returned_writes(
     view: &mut dyn ItemView,
@@ -50,8 +50,7 @@ pub(super) fn find_returned_writes(
     let mut found = find_equal_writes(view, id.device, submission)?;
     for other_id in HoldIndex::load(view)?.iter_ids().filter(|other| other.device == id.device) {
         if let Some(other) = get_held_submission(view, other_id)?
-            && (other.extension.relations.depends_on.contains(&id.request_id)
-                || other.get_group().is_some_and(|group| group.contains(&id.request_id)))
+            && other.extension.relations.depends_on.contains(&id.request_id)
         {
             found.extend(find_equal_writes(view, id.device, &other)?);
         }

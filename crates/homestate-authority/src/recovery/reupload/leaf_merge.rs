@@ -203,13 +203,14 @@ impl LeafMerge {
     }
 
     fn find_pass(&self, report: &DecodedReport, header: &WriteHeader<'_>) -> Pass {
+        let is_of_device = |other: &DecodedReport| other.staged.principal.device == report.staged.principal.device;
         if header.device == report.staged.principal.device {
             match report.staged.extent {
                 _ if self.reports.iter().any(|other| other.was_positioned(header.version)) => Pass::OwnWrites,
                 Some(_) => Pass::PendingWrites,
                 None => Pass::SalvagedWrites,
             }
-        } else if !report.was_positioned(header.version) {
+        } else if !self.reports.iter().any(|other| is_of_device(other) && other.was_positioned(header.version)) {
             Pass::PendingWrites
         } else if is_reported_record(header.key) {
             Pass::Records

@@ -5,7 +5,7 @@
 //!
 //! Such a marker goes only if one report covers the other live versions of its item, a later log than that report's added
 //! it, and the reporting store had seen every rule for the item from before its own log. The step also retires
-//! the markers of a [policy that the lost log had replaced](super::relaxed_policy).
+//! the markers of a [policy that the lost log had replaced](super::relaxed_policy), and those that a report has brought too.
 
 use std::collections::BTreeSet;
 
@@ -157,8 +157,10 @@ impl ObsoleteSiblingScan {
         // The items are read first, because a read costs more with each write of the round.
         let mut needless = BTreeSet::new();
         for key in BTreeSet::from_iter(markers.map(|header| header.key)) {
-            needless
-                .extend(self.select_markers(&overlay.log.get_versions(key)?).into_iter().map(|version| (key, version)));
+            let item = overlay.log.get_versions(key)?;
+            let mut versions = self.select_markers(&item);
+            self.add_duplicate_markers(overlay, &item, &mut versions)?;
+            needless.extend(versions.into_iter().map(|version| (key, version)));
         }
         if !needless.is_empty() {
             overlay.run_transaction(DeviceId::CLOUD, |overlay| {
@@ -167,6 +169,29 @@ impl ObsoleteSiblingScan {
             })?;
         }
         self.scanned_position = records.last().map_or(self.end_position, |record| record.positions.get_last());
+        Ok(())
+    }
+
+    /// Adds each marker of `item` that equals one which an earlier log has added, and which is not among `needless`.
+    fn add_duplicate_markers(&self, overlay: &mut Overlay<'_>, item: &Item, needless: &mut Vec<Version>) -> Result<()> {
+        let mut reported = Vec::new();
+        for live in item.versions.iter().filter(|live| live.device == DeviceId::CLOUD) {
+            if self.reports.iter().any(|(positioned, _)| positioned.versions.contains(live.version))
+                && !overlay.is_requested_write(live.version, live.device, live.position)?
+            {
+                reported.push(live);
+            }
+        }
+        for marker in item.versions.iter().filter(|_| !reported.is_empty()) {
+            let origin @ Some(_) = self.markers.find_origin(marker.version) else { continue };
+            let mut earlier = reported.clone();
+            earlier.retain(|live| self.markers.find_origin(live.version) < origin && !needless.contains(&live.version));
+            let is_duplicate = match overlay.load_value(&item.key, marker)? {
+                Some(value) => overlay.find_equal_value(&item.key, earlier, &value)?.is_some(),
+                None => earlier.iter().any(|live| live.value.is_none()),
+            };
+            needless.extend(is_duplicate.then_some(marker.version));
+        }
         Ok(())
     }
 

@@ -156,29 +156,54 @@ fn device_that_a_late_report_reveals_is_covered_by_the_override() {
 }
 
 #[test]
-fn retry_of_a_commit_that_only_the_guard_lists_is_never_refused() {
-    for end in ["override", "cancellation", "expiry"] {
-        let mut world = ArchivedWorld::create();
-        let backup = world.take_backup(PHONE);
-        let action = Action { expires_in_s: Some(60), executor: Executor::Device, ..Action::new("trip", "book") };
-        assert_eq!(world.submit_and_sync(PHONE, action.clone()).outcome, Some(Outcome::Succeeded));
-        world.reopen_device(PHONE, Some(&backup));
-        world.submit(PHONE, action.clone());
-        world.restore();
-        world.authority.set_archive_progress(ArchiveProgress::Through(u64::MAX));
-        if end == "cancellation" {
-            world.get_store(PHONE).cancel_action("trip").unwrap();
+fn retry_on_a_copy_is_not_refused_for_the_lost_commit_that_its_original_has_reported() {
+    let mut world = ArchivedWorld::create();
+    world.authority.set_archive_progress(ArchiveProgress::Through(u64::MAX));
+    let copy = world.copy_device(PHONE);
+    [copy, PHONE, copy].into_iter().for_each(|index| world.sync(index));
+    let (log, backup) = (world.log.clone(), world.take_backup(PHONE));
+    let action = Action { executor: Executor::Device, ..Action::new("trip", "book") };
+    assert_eq!(world.submit_and_sync(PHONE, action.clone()).outcome, Some(Outcome::Succeeded));
+    world.reopen_device(PHONE, Some(&backup));
+    world.restore_snapshot(log);
+    world.authority.set_archive_progress(ArchiveProgress::Through(u64::MAX));
+    world.sync(PHONE);
+    world.send_as_operator(OVERRIDE).unwrap();
+    let status = world.submit_and_sync(copy, action);
+    assert_eq!((status.outcome, status.reason, world.effects.len()), (Some(Outcome::Unknown), None, 1));
+    let status = world.get_store(copy).report_outcome("trip", Outcome::Succeeded.into()).unwrap();
+    assert_eq!(status.outcome, Some(Outcome::Succeeded));
+}
+
+#[test]
+fn restores_contest_no_commit_whose_reads_nobody_has_written() {
+    let mut contested = Vec::new();
+    for (kind, case) in ["book", "timer"].into_iter().flat_map(|kind| (0..32).map(move |case| (kind, case))) {
+        let [is_prefix, is_lost_value, is_compacted, is_repeated, is_submitter_first] =
+            [1, 2, 4, 8, 16].map(|bit| case & bit != 0);
+        let mut world = ArchivedWorld::new(World::create());
+        ["draft", "final"].into_iter().for_each(|value| _ = world.get_store(LAPTOP).put("rule/seat", value).unwrap());
+        (0..2).for_each(|_| world.sync_all());
+        if !is_lost_value {
+            world.advance_archive();
         }
-        (0..2).for_each(|_| world.sync(PHONE));
-        if end == "expiry" {
-            world.advance_time(61_000);
+        let store = world.get_store(PHONE);
+        let token = if is_prefix { store.list("rule/").unwrap().token } else { store.get("rule/seat").unwrap().token };
+        assert_committed(&world.submit_and_sync(PHONE, Action { reads: vec![token], ..Action::new("trip", kind) }));
+        let order = if is_submitter_first { [PHONE, WATCH, LAPTOP] } else { [LAPTOP, WATCH, PHONE] };
+        for _ in 0..=usize::from(is_repeated) {
+            for index in [LAPTOP, WATCH, LAPTOP] {
+                world.get_store(index).put("note", "unrelated").unwrap();
+                world.sync(index);
+            }
+            if is_compacted {
+                [LAPTOP, WATCH].into_iter().for_each(|index| world.get_store(index).compact().unwrap());
+            }
+            world.restore();
+            order.repeat(2).into_iter().for_each(|index| world.sync(index));
         }
-        world.send_as_operator(OVERRIDE).unwrap();
-        world.sync_all();
-        let status = world.submit_and_sync(PHONE, action);
-        let reason = (end == "cancellation").then_some(Reason::NotCancelled);
-        assert_eq!((status.outcome, status.reason, world.effects.len()), (Some(Outcome::Unknown), reason, 1), "{end}");
-        let status = world.get_store(PHONE).report_outcome("trip", Outcome::Succeeded.into()).unwrap();
-        assert_eq!(status.outcome, Some(Outcome::Succeeded));
+        let cause = world.get_status(PHONE, "trip").contested_cause;
+        contested.extend(cause.map(|cause| (kind, case, cause)));
     }
+    assert_eq!(contested, []);
 }

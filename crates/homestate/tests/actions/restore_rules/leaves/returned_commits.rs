@@ -110,3 +110,17 @@ fn equal_put_of_the_service_makes_the_read_stale() {
     send_reports(&mut world);
     assert_refused(&world.get_status(PHONE, "first"), Reason::StaleRead);
 }
+
+#[test]
+fn group_that_arrives_after_an_override_commits_on_its_returned_write() {
+    let submit = |world: &mut World| {
+        let actions = ["first", "last"].map(|name| build_action(world, name, name)).into();
+        world.get_store(PHONE).submit_group(ActionGroup { group_id: "trip".into(), actions }).unwrap();
+    };
+    let mut world = lose_commit(false, submit, |_| {});
+    world.send_as_operator(OVERRIDE).unwrap();
+    (0..2).for_each(|_| _ = try_sync(&mut world, WATCH));
+    send_reports(&mut world);
+    assert_committed(&world.get_status(PHONE, "last"));
+    assert_everywhere(&world, KEY, &["last"]);
+}

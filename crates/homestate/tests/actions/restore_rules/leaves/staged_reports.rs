@@ -343,3 +343,22 @@ fn interrupted_report_resumes_also_after_its_merge() {
         assert_eq!(run_short_session(&mut world, usize::MAX), 0, "the merged writes were sent again");
     }
 }
+
+#[test]
+fn report_of_a_leafs_copy_does_not_replace_that_of_its_original() {
+    let mut world = create_archived_world();
+    world.authority.set_archive_progress(ArchiveProgress::Through(u64::MAX));
+    put(&world, WATCH, "rule/seat", "archived");
+    world.sync_all();
+    let backup = world.log.clone();
+    world.put_from_cloud("rule/meal", "fish");
+    world.sync(WATCH);
+    let copy = world.copy_device(WATCH);
+    for value in ["window", "aisle"] {
+        put(&world, WATCH, "rule/seat", value);
+        world.sync(WATCH);
+    }
+    restore_backup(&mut world, backup);
+    [WATCH, copy, LAPTOP, PHONE, LAPTOP].into_iter().for_each(|index| run_session(&mut world, index));
+    assert_eq!(read_values(&world, LAPTOP, "rule/seat"), ["aisle"]);
+}

@@ -410,3 +410,24 @@ fn late_relaxation_keeps_the_marker_of_a_forbidden_write_that_compaction_has_rem
     world.sync(LAPTOP);
     assert_eq!(list_values(&mut world, "rule/door"), ["operator", "owner"]);
 }
+
+#[test]
+fn value_that_both_logs_have_returned_is_listed_once() {
+    let mut failures = Vec::new();
+    for order in REPORT_ORDERS {
+        let mut world = create_world(&["rule/seat"], "owner");
+        world.get_store(WATCH).put("rule/seat", "kim").unwrap();
+        world.sync_peers(WATCH, LAPTOP);
+        let token = world.get_store(WATCH).get("rule/seat").unwrap().token;
+        world.sync_peers(WATCH, PHONE);
+        world.get_store(WATCH).save_write(homestate::Write::put("rule/seat", "later").with_replaces(token)).unwrap();
+        send_policy(&mut world, OWNERS_ONLY);
+        world.advance_archive();
+        world.sync(PHONE);
+        world.restore();
+        order.into_iter().for_each(|index| world.sync(index));
+        let values = list_values(&mut world, "rule/seat");
+        failures.extend((values.iter().filter(|value| *value == "owner").count() != 1).then_some((order, values)));
+    }
+    assert_eq!(failures, []);
+}

@@ -11,9 +11,11 @@ and both versions stayed.
 by then, its device is not removed, and the key has no marker of a rule.
 
 **Siblings.** Deletes, a new leader during the hold, a lost commit whose write another store returns, and one whose write the authority applies
-again under a new version. A device that first reports after an override, and whose commit was lost, still gets the conflict.
+again under a new version. After an override, a declaration waits for that new version in the same way. A device also declares the lost writes that it has
+reported, which I missed at first.
 
-**Test.** `write_ahead_of_the_download_replaces_its_callers_action_write_during_a_restore_hold`.
+**Test.** `write_ahead_of_the_download_replaces_its_callers_action_write_during_a_restore_hold` and
+`write_ahead_of_the_download_replaces_its_callers_lost_action_write_after_an_override`.
 `write_ahead_of_the_download_keeps_its_callers_action_write_if_a_reported_policy_forbids_it` passed before too, and guards the fix.
 
 **Cost.** The end of such a hold reads the action records once more.

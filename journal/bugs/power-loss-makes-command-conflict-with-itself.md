@@ -12,4 +12,5 @@
 
 **Test.** `a_command_supersedes_the_previous_commands_put_after_a_power_loss`. I ported `no_number_of_later_writes_evicts_a_range` to the documents.
 
-**Cost.** No further disk sync. The store grows by about 12 bytes for each writing command, as the file did.
+**Cost.** No further disk sync. The store grows by about 12 bytes for each writing command, as the file did. In 3 alternating runs of debug builds on a
+loaded machine the median `put` took 27 to 33 ms before and 29 to 33 ms after, and an import over 100,000 own versions 2.0 to 3.8 s and 1.7 to 2.7 s.

@@ -63,7 +63,8 @@ impl UploadedOverwrites {
         Ok(uploaded)
     }
 
-    /// Call it after the batch is appended. A restore hold [defers](Overwrites::defer) the retirements.
+    /// Call it after the batch is appended. A restore hold [defers](Overwrites::defer) the retirements, and so does a version that
+    /// a restore has lost.
     pub fn apply(self, overlay: &mut Overlay<'_>) -> Result<()> {
         let (is_held, mut replaced) = (restore::get_awaited_devices(overlay)?.is_some(), Vec::new());
         for Declaration { device, overwrites, .. } in self.declared.iter().filter(|_| !is_held) {
@@ -75,9 +76,14 @@ impl UploadedOverwrites {
         }
         overlay.run_transaction(DeviceId::CLOUD, |overlay| {
             retire_live_versions(overlay, replaced)?;
-            for declaration in self.declared.into_iter().filter(|_| is_held) {
-                let Declaration { device, version, overwrites, delegation, are_deletes } = declaration;
-                overwrites.defer(overlay, (device, version), delegation, are_deletes)?;
+            for Declaration { device, version, overwrites, delegation, are_deletes } in self.declared {
+                let mut is_deferred = is_held;
+                for (_, named) in &overwrites.0 {
+                    is_deferred |= named.sequence > overlay.get_highest_sequence(named.actor)?;
+                }
+                if is_deferred {
+                    overwrites.defer(overlay, (device, version), delegation, are_deletes)?;
+                }
             }
             self.item_keys.iter().try_for_each(|key| system::delete_value(overlay, key))
         })

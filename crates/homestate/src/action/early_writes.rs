@@ -20,6 +20,7 @@ use crate::{Result, StoreTransaction, store::caller::authorship::is_own_action};
 /// Per write. Each of a caller's commits supersedes the earlier ones, unless the gate has reordered them.
 const MAX_OVERWRITTEN_COMMITS: usize = 16;
 
+#[derive(Clone)]
 struct EarlyWrite {
     version: Version,
     request_id: Arc<str>,
@@ -27,7 +28,7 @@ struct EarlyWrite {
 }
 
 /// By key, in order of submission. A write reads it without the actions' lock.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct EarlyWrites(FxHashMap<String, Vec<EarlyWrite>>);
 
 impl EarlyWrites {
@@ -54,7 +55,18 @@ pub(crate) fn declare_overwrites<'a>(
     transaction: &mut StoreTransaction<'_>,
     keys: impl IntoIterator<Item = &'a str>,
 ) -> Result<()> {
-    let early_writes = transaction.get_store().actions.early_writes.lock().clone();
+    let mut early_writes = transaction.get_store().actions.early_writes.lock().clone();
+    // After a restore the replica has the record of such a commit, and still lacks its writes.
+    let device = transaction.get_store().get_principal().device;
+    for (request_id, Overwrites(versions)) in Overwrites::list_reported(transaction, device)? {
+        let (request_id, writes) = (Arc::<str>::from(request_id), &mut Arc::make_mut(&mut early_writes).0);
+        for (key, version) in versions {
+            let known = writes.entry(key).or_default();
+            if known.iter().all(|early| early.version != version) {
+                known.push(EarlyWrite { version, request_id: request_id.clone(), submitter: None });
+            }
+        }
+    }
     if early_writes.0.is_empty() {
         return Ok(());
     }

@@ -1,20 +1,21 @@
 //! The [`Overwrites`] that arrive during a restore hold. They wait for its end, because a missing report may have the replaced
-//! version, or a policy that forbids the later write.
+//! version, or a policy that forbids the later write. Those of a later report wait until its lost writes are applied again.
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use super::{REPORTED_WRITES_PREFIX, ReportedWrites};
 use crate::{
     DeviceId, Result, Version,
     contract::{
         Overwrites,
         checks::{find_current_principal, find_write_violation},
-        get_policy,
+        get_policy, get_record,
     },
     delegation::Delegation,
     item::PreparedWrite,
     model::record::find_records,
-    restore::RuleMarkers,
+    restore::{RuleMarkers, get_awaited_devices},
     system::{self, SystemKey},
     view::{ItemView, Transaction},
 };
@@ -35,8 +36,27 @@ struct DeferredOverwrites {
 impl system::SystemValue for DeferredOverwrites {}
 
 impl Overwrites {
-    /// Stores these versions until the end of the restore hold. `device` has declared them in the write `declaration`, for
-    /// writes with the rights `delegation`. `are_deletes` has the kind of each such write.
+    /// Returns the request ids and the lost versions of the commits of `device` that are reported, and not applied again yet.
+    pub fn list_reported(view: &mut dyn ItemView, device: DeviceId) -> Result<Vec<(String, Self)>> {
+        let mut commits = Vec::new();
+        if !view.may_have_items(REPORTED_WRITES_PREFIX)? {
+            return Ok(commits);
+        }
+        for item in view.list_items(REPORTED_WRITES_PREFIX, None, usize::MAX)? {
+            if let Some(ReportedWrites { id, writes, .. }) = system::decode_item(&item, |first, _| first)?
+                && id.device == device
+                && let Some(record) = get_record(view, &id)?
+                && let Some(commit) = record.get_commit()
+            {
+                let keys = writes.into_iter().map(|write| write.key);
+                commits.push((id.request_id, Self(keys.zip(commit.get_write_versions()).collect())));
+            }
+        }
+        Ok(commits)
+    }
+
+    /// Stores these versions until the restore hold has ended and the writes of their commits are in the log. `device` has declared
+    /// them in the write `declaration`, for writes with the rights `delegation`. `are_deletes` has the kind of each such write.
     pub fn defer(
         self,
         transaction: &mut dyn Transaction,
@@ -44,9 +64,13 @@ impl Overwrites {
         delegation: Option<Delegation>,
         are_deletes: Vec<bool>,
     ) -> Result<()> {
+        let is_held = get_awaited_devices(transaction)?.is_some();
+        let reapplied_versions = if is_held { FxHashMap::default() } else { map_reapplied_versions(transaction)? };
+        let is_due = self.0.iter().any(|(_, version)| reapplied_versions.contains_key(version));
         let allowed_prefixes = delegation.map(|rights| rights.allowed_prefixes.to_vec());
         let deferred = DeferredOverwrites { device, allowed_prefixes, overwrites: self, are_deletes };
-        system::write_value(transaction, &format!("{DEFERRED_PREFIX}{declaration}"), &deferred)
+        system::write_value(transaction, &format!("{DEFERRED_PREFIX}{declaration}"), &deferred)?;
+        if is_due { apply_deferred_overwrites(transaction) } else { Ok(()) }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use homestate_core::{
     contract::{ActionGroup, Request, Timestamp},
-    restore,
+    request, restore,
 };
 
 use super::*;
@@ -210,6 +210,42 @@ fn write_ahead_of_the_download_replaces_its_callers_action_write_during_a_restor
             assert_eq!(get_sorted_values(&mut world), expected, "{is_lost}, {is_downloaded}");
             assert_eq!(world.log.list_items("\0deferred-overwrites/", None, 1).unwrap(), []);
         }
+    }
+}
+
+#[test]
+fn write_ahead_of_the_download_replaces_its_callers_lost_action_write_after_an_override() {
+    for round_trip_count in 0..5 {
+        let mut world = World::create();
+        world.sync_all();
+        let backup = world.log.clone();
+        commit_ahead_of_download(&mut world);
+        world.restore_snapshot(backup);
+        world.send_as_operator(request::Request::Restore(restore::Request::OverrideHold)).unwrap();
+        // The cloud may apply the lost write again before it gets the put.
+        world.open_link(PHONE);
+        (0..round_trip_count).for_each(|_| _ = world.run_round_trip());
+        world.take_cloud_messages(PHONE);
+        world.disconnect(PHONE);
+        world.get_store(PHONE).put(KEY, "booked").unwrap();
+        assert_eq!(get_sorted_values(&mut world), ["booked"], "{round_trip_count} round trips");
+        assert_eq!(world.log.list_items("\0deferred-overwrites/", None, 1).unwrap(), []);
+    }
+}
+
+#[test]
+fn write_during_a_restore_hold_replaces_only_its_callers_lost_action_write() {
+    for (caller, expected) in [(None, &["booked"][..]), (build_planner(), &["booked", "booking"])] {
+        let mut world = World::create();
+        world.sync_all();
+        let backup = world.log.clone();
+        commit_ahead_of_download(&mut world);
+        world.restore_snapshot(backup);
+        (0..2).for_each(|_| world.sync(PHONE));
+        world.restart_device(PHONE);
+        world.get_store(PHONE).import_as(caller, &br#"{"key": "timer/oven", "value": "booked"}"#[..]).unwrap();
+        world.sync(PHONE);
+        assert_eq!(get_sorted_values(&mut world), expected);
     }
 }
 

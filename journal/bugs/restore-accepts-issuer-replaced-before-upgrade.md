@@ -9,8 +9,8 @@
 **Fix.** `authority.json` marks the issuers that this release generates. The restore compares an unmarked one with the archive's: the trust root in
 its settings, or else the encrypted directory, which 0.4.0 stored too. Only the command can decrypt that, so a node returns it.
 
-**Siblings.** `recover-directory` replaces an issuer that differs from the archived trust root. `--new-lineage`
-[cannot tell](../limits/what-earlier-releases-did-not-record.md).
+**Siblings.** `recover-directory` replaces an issuer that differs from the archived trust root. [Other restores](new-lineage-restore-revives-old-admin-token.md)
+followed.
 
 **Test.** `restore_refuses_a_device_issuer_of_an_earlier_release_unless_the_archive_has_it`.
 

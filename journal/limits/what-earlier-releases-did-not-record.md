@@ -13,7 +13,7 @@ In each case two histories leave the same stored data, and need different answer
   [refused by those](../bugs/private-scope-deleted-before-upgrade-repeats-effects.md) until the records become summaries, after which the id is free. A backup from before the deletion has the key, but no running node or device may need one. An
   `idempotency_key` still prevents the repetition, because its hash needs no key.
 - **The order of two device issuers of 0.4.0.** An issuer has no number or date. A location that is not the archive may be older than the cluster directory, or
-  newer. So `--new-lineage` accepts the directory's issuer: refusing a current one would force a replacement, which locks out the devices whose enrollments are lost.
+  newer. If 0.4.0 has also written the location, a restore [refuses](../bugs/new-lineage-restore-revives-old-admin-token.md) a different issuer until the operator asserts the order.
 - **Whether a command submitted an action that 0.4.0 left held.** It stored no submitter for a command, and none for an anonymous HTTP client. I submitted one
   action each way to a daemon of 0.4.0: the two stores have the same files and documents, and those of the action differ only in cursors and times. After the upgrade,
   a command shows the key, the action commits, and a command puts the key. In the first history that put should supersede the action's write. In the second it would

@@ -191,7 +191,14 @@ impl Node {
                  or give it up by `household delete`"
             )));
         }
-        self.call_driver(household, |reply| Command::Submit { principal, request, reply }).await?
+        // A new device waits for the archive as long as it keeps its connection.
+        let has_archive_timeout = request.requires_archive_acknowledgement()
+            && !matches!(request, Request::Membership(membership::Request::Enroll { .. }));
+        tokio::select! {
+            biased;
+            result = self.call_driver(household, |reply| Command::Submit { principal, request, reply }) => result?,
+            error = async { Box::pin(self.wait_for_archive_failure(household)).await }, if has_archive_timeout => Err(error),
+        }
     }
 
     async fn call_driver<T>(

@@ -42,8 +42,8 @@ pub(super) fn build_backup_routes() -> Routes {
             "Succeed once the archive, if there is one, has the current settings and the encrypted cluster directory.")
         .add::<CheckRestore, BackupProgress, _>(Method::POST, "/shards/{shard}/check-restore", check_shard_restore,
             "Fail if the shard serves households, and a restore would find a gap in it. Repeat until `done`.")
-        .add::<BackupLocation, StoredIssuer, _>(Method::POST, "/restores/issuer", read_stored_issuer,
-            "Return what a location shows of the device issuer, to compare it with the cluster directory's.")
+        .add::<BackupLocation, StoredCredentials, _>(Method::POST, "/restores/credentials", read_stored_credentials,
+            "Return what a location shows of the cluster's credentials, to compare them with the cluster directory's.")
         .add::<StartRestore, BackupPlan, _>(Method::POST, "/restores/start", start_restore,
             "Prepare the cluster for a restore. Then restore each shard, then its external ids, and complete it.")
         .add::<BackupPlan, BackupProgress, _>(Method::POST, "/shards/{shard}/restore", restore_shard,

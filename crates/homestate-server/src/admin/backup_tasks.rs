@@ -1,6 +1,11 @@
 //! The backup and restore steps that are running on this node.
 
-use std::{any::Any, collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    any::Any,
+    collections::HashMap,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use axum::Json;
 use futures::{
@@ -11,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::{
     sync::Semaphore,
     task::AbortHandle,
-    time::{Instant, timeout},
+    time::{Instant, sleep_until, timeout},
 };
 
 use super::{BackupProgress, ClientLease};
@@ -19,7 +24,7 @@ use crate::{NodeError, NodeResult};
 
 /// A request answers "not done" after this long, well within a client's timeout.
 const POLL_TIMEOUT: Duration = Duration::from_secs(5);
-/// A task that no client has asked about for this long is dropped by the next request.
+/// A task that no client has asked about for this long is dropped, with its result.
 const ABANDON_TIMEOUT: Duration = Duration::from_secs(120);
 /// The steps that one node runs at once. It bounds the disk, network and memory that backups take from serving.
 pub const MAX_RUNNING_STEP_COUNT: usize = 4;
@@ -42,13 +47,13 @@ impl Drop for Task {
 }
 
 pub(crate) struct BackupTasks {
-    tasks: Mutex<HashMap<String, Task>>,
+    tasks: Arc<Mutex<HashMap<String, Task>>>,
     permits: Arc<Semaphore>,
 }
 
 impl Default for BackupTasks {
     fn default() -> Self {
-        Self { tasks: Mutex::default(), permits: Arc::new(Semaphore::new(MAX_RUNNING_STEP_COUNT)) }
+        Self { tasks: Arc::default(), permits: Arc::new(Semaphore::new(MAX_RUNNING_STEP_COUNT)) }
     }
 }
 
@@ -76,11 +81,13 @@ impl BackupTasks {
         let step = step.map(|result| result.map(|value| Arc::new(value) as Arc<dyn Any + Send + Sync>));
         let result = {
             let mut tasks = self.tasks.lock();
-            tasks.retain(|_, task| task.poll_time.elapsed() < ABANDON_TIMEOUT);
             if tasks.len() >= MAX_TASK_COUNT && !tasks.contains_key(&name) {
                 return Err(NodeError::from_unavailable(format!("{MAX_TASK_COUNT} backup steps are queued")));
             }
-            let task = tasks.entry(name.clone()).or_insert_with(|| self.spawn_task(step));
+            let task = tasks.entry(name.clone()).or_insert_with(|| {
+                tokio::spawn(drop_when_abandoned(Arc::downgrade(&self.tasks), name.clone()));
+                self.spawn_task(step)
+            });
             task.poll_time = Instant::now();
             task.lease.renew_from(&ClientLease::get_current());
             task.result.clone()
@@ -109,5 +116,39 @@ impl BackupTasks {
         let abort_handle = handle.abort_handle();
         let result = handle.map(|result| result.map_err(NodeError::from_unavailable)?).boxed().shared();
         Task { result, abort_handle, poll_time: Instant::now(), lease }
+    }
+}
+
+/// Ends once `tasks` has no task called `name`.
+async fn drop_when_abandoned(tasks: Weak<Mutex<HashMap<String, Task>>>, name: String) {
+    let mut deadline = Instant::now() + ABANDON_TIMEOUT;
+    loop {
+        sleep_until(deadline).await;
+        let Some(tasks) = tasks.upgrade() else { return };
+        let mut tasks = tasks.lock();
+        let Some(task) = tasks.get(&name) else { return };
+        deadline = task.poll_time + ABANDON_TIMEOUT;
+        if deadline <= Instant::now() {
+            return drop(tasks.remove(&name));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn result_of_an_abandoned_task_is_dropped_without_a_further_request() {
+        let (tasks, value) = (BackupTasks::default(), Arc::new(()));
+        let reference = Arc::downgrade(&value);
+        let step = sleep(2 * POLL_TIMEOUT).map(|()| Ok(value));
+        assert_eq!(tasks.poll_task("export".to_owned(), step).await.unwrap(), None);
+        sleep(ABANDON_TIMEOUT / 2).await;
+        assert!(reference.upgrade().is_some());
+        sleep(ABANDON_TIMEOUT).await;
+        assert!(reference.upgrade().is_none());
     }
 }

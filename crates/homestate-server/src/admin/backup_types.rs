@@ -1,10 +1,12 @@
 //! The admin API's documents for backups, the archive and restores.
 
+use std::collections::BTreeSet;
+
 use homestate_core::{DeviceId, HouseholdId, Version};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::credentials::{Api, TokenHash};
+use crate::{NodeId, credentials::TokenHash};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
@@ -61,9 +63,15 @@ pub struct SealedDirectory {
     pub ciphertext_base64: String,
 }
 
-/// What a location shows of the cluster's device issuer.
+/// What a location shows of the cluster's credentials.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
-pub struct StoredIssuer {
+pub struct StoredCredentials {
+    /// The SHA-256 hashes of the accepted tokens, or null if the location lacks them.
+    pub admin_tokens: Option<Vec<TokenHash>>,
+    pub service_tokens: Option<Vec<TokenHash>>,
+    pub revoked_nodes: BTreeSet<NodeId>,
+    /// Release 0.4.0 or earlier has stored them, so that release may have replaced them since.
+    pub is_from_earlier_release: bool,
     /// Null unless a cluster of release 0.5.0 or later has archived it.
     #[schemars(with = "Option<serde_json::Value>")]
     pub trust_root: Option<homestate_net::TrustRoot>,
@@ -174,9 +182,6 @@ pub struct StartRestore {
     /// Of the cluster directory's token. Without the archive's settings, the cluster accepts no other one, and no JWT.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub provisioning_token_hash: Option<TokenHash>,
-    /// The cluster directory's tokens from release 0.4.0 or earlier. The restore fails if the archive lists other ones.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub untracked_tokens: Vec<(Api, TokenHash)>,
     /// Where the new lineage archives.
     #[serde(default)]
     pub archive_location: Option<String>,

@@ -181,7 +181,8 @@ pub async fn remove_node(
             "{group_count} shards have a replica on node {id} or have no leader; remove it once its replicas have moved"
         )));
     }
-    change_nodes(&node, command, ClusterChange::RemoveNode(id)).await
+    let change = change_nodes(&node, command, ClusterChange::RemoveNode(id));
+    node.archive_setting_change(async { change.await.map(drop) }).await.map(|()| Json(Done {}))
 }
 
 pub async fn revoke_node(
@@ -189,10 +190,14 @@ pub async fn revoke_node(
     Path(id): Path<NodeId>,
     JsonBody(RevokeNode { force }): JsonBody<RevokeNode>,
 ) -> NodeResult<Json<Done>> {
+    node.archive_setting_change(commit_revocation(&node, id, force)).await.map(|()| Json(Done {}))
+}
+
+async fn commit_revocation(node: &Node, id: NodeId, force: bool) -> NodeResult<()> {
     // A revocation is final, so a late copy is harmless. One that another has overtaken is checked again.
     loop {
         let command = CommandId { id: rand::random(), map_version: node.consensus.get_cluster_map().version };
-        let is_safe = match find_node_to_revoke(&node, id).await {
+        let is_safe = match find_node_to_revoke(node, id).await {
             Err(NodeError::Core(Error::NotFound(_))) if force && u32::try_from(id).is_ok() => true,
             result => result?.is_none_or(|status| status.safe_to_stop),
         };
@@ -211,7 +216,7 @@ pub async fn revoke_node(
         }
     }
     tracing::info!(node = id, force, "revoked a node");
-    Ok(Json(Done {}))
+    Ok(())
 }
 
 pub async fn set_shard_count(

@@ -34,12 +34,23 @@ const LIST_PAGE_ITEMS: usize = 1024;
 /// An export waits this long for the archive to reach the present. If its store is down, the export fails anyway.
 const EXPORT_FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 
+fn format_export_prefix(household: HouseholdId) -> String {
+    format!("export {household} ")
+}
+
+impl Node {
+    /// Drops this node's unfetched exports of `household` with their values. A client that still waits starts its own again.
+    pub(crate) async fn cancel_exports(&self, household: HouseholdId) {
+        self.backup_tasks.cancel_tasks(&format_export_prefix(household)).await;
+    }
+}
+
 pub async fn export_household(
     State(node): State<Arc<Node>>,
     Path(household): Path<HouseholdId>,
     JsonBody(body): JsonBody<ExportHousehold>,
 ) -> NodeResult<Response> {
-    let (name, task_node) = (format!("export {household} {body:?}"), node.clone());
+    let (name, task_node) = (format!("{}{body:?}", format_export_prefix(household)), node.clone());
     let watched_location = body.location.clone().or(node.get_archive_setting().map(|setting| setting.location));
     let task = async move {
         let node = &task_node;

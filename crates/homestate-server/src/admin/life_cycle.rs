@@ -115,6 +115,7 @@ pub async fn delete_household(
         let deletion = tokio::spawn(async move {
             let result = node.consensus.propose(household.shard, term, entry, Priority::Interactive).await;
             node.households.stop_driver(household);
+            node.cancel_exports(household).await;
             // A release before the deletion could give the external id a second household.
             let external_id = record.and_then(|record| record.external_id).filter(|_| result.is_ok());
             if let Some(external_id) = external_id

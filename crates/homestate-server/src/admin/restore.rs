@@ -30,10 +30,9 @@ use crate::{
     Node, NodeError, NodeResult,
     archive::{
         ArchivePhase, ArchiveSetting, ClusterState, LEASE_DURATION, NodeArchive, NodeShard, PING_TIMEOUT,
-        SettingsSource, check_no_retired_credential, check_untracked_tokens, clear_awaited_restore, complete_lineage,
-        end_outdated_session, get_cluster_archive, get_cluster_id, get_first_lineage_id, inherit_settings,
-        open_repository, open_responsive_repository, read_archive_setting, read_stored_state, succeed_cluster,
-        watch_location,
+        SettingsSource, check_no_retired_credential, clear_awaited_restore, complete_lineage, end_outdated_session,
+        get_cluster_archive, get_cluster_id, get_first_lineage_id, inherit_settings, open_repository,
+        open_responsive_repository, read_archive_setting, read_stored_state, succeed_cluster, watch_location,
     },
     credentials::Api,
     http::JsonBody,
@@ -41,16 +40,19 @@ use crate::{
 
 type Records = BTreeMap<String, Vec<u8>>;
 
-/// The restore itself reports damaged settings.
-pub async fn read_stored_issuer(
+/// The last backup's settings stand in for damaged ones. The restore itself reports damage and an empty location.
+pub async fn read_stored_credentials(
     JsonBody(BackupLocation { location }): JsonBody<BackupLocation>,
-) -> NodeResult<Json<StoredIssuer>> {
-    let stored = read_stored_state(&open_responsive_repository(&location).await?, true).await?;
-    let convert = |(_, state): (u64, ClusterState)| StoredIssuer {
-        trust_root: state.get_trust_root(),
-        sealed_directory: state.get_sealed_directory(),
+) -> NodeResult<Json<StoredCredentials>> {
+    let repository = open_responsive_repository(&location).await?;
+    let state = match read_stored_state(&repository, true).await? {
+        Some((_, state)) => state,
+        None => match repository.read_restore_summary(ReplayOptions { backup: None, allows_gaps: true }).await {
+            Err(homestate_backup::BackupError::NotFound(_)) => return Ok(Json(StoredCredentials::default())),
+            result => system::decode_value::<ClusterState>(&result?.0.cluster_state)?,
+        },
     };
-    Ok(Json(stored.map(convert).unwrap_or_default()))
+    state.describe_credentials().map(Json)
 }
 
 /// Gives the cluster the backup's shards and, for a whole restore, an archive and the settings that it lacks.
@@ -127,6 +129,8 @@ async fn begin_whole_restore(
     let Some(lineage) = &request.new_lineage else {
         return claim_location(node, &host, source, request, records).await;
     };
+    // The new lineage replaces the service token.
+    check_no_retired_credential(node, records, &[Api::Admin])?;
     let Some(archive_location) = &request.archive_location else {
         return procedures::begin_drill(&host, &request.location, lineage).await.map(|()| None);
     };
@@ -141,8 +145,6 @@ async fn begin_whole_restore(
         ));
     }
     archive.check_ownership(cluster_id).await?;
-    // The new lineage replaces the service token.
-    check_no_retired_credential(node, records, &[Api::Admin])?;
     succeed_cluster(node, records).await?;
     procedures::begin_lineage_restore(&host, archive_location, lineage).await.map(Some)
 }
@@ -167,7 +169,6 @@ async fn claim_location(
     })?;
     if record.cluster_id != cluster_id {
         check_no_retired_credential(node, records, &[Api::Admin, Api::Service, Api::Provisioning])?;
-        check_untracked_tokens(records, &request.untracked_tokens)?;
         // The ping only guards against an operator's error.
         if !request.take_over && source.ping_cluster(record.cluster_id, PING_TIMEOUT).await? {
             return Err(NodeError::Conflict(

@@ -63,6 +63,16 @@ impl Node {
         }
     }
 
+    /// Resolves once a response that the authority withholds until it is archived has waited for [`ANSWER_TIMEOUT`],
+    /// and the archive cannot confirm it. The request itself, such as a large erasure, may take any time.
+    pub(crate) async fn wait_for_archive_failure(&self, household: HouseholdId) -> NodeError {
+        sleep(ANSWER_TIMEOUT).await;
+        while self.check_archive_available(household).await.is_ok() {
+            sleep(SETTING_RETRY_INTERVAL).await;
+        }
+        check_not_replaced(self).err().unwrap_or_else(build_unarchived_error)
+    }
+
     /// Runs `change`, which sets a fleet-wide setting, and fails unless the archive then has that.
     pub(crate) async fn archive_setting_change(&self, change: impl Future<Output = NodeResult<()>>) -> NodeResult<()> {
         let command_deadline = Instant::now() + SETTING_COMMAND_TIMEOUT;

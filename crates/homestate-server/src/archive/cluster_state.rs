@@ -17,20 +17,20 @@ use super::{
     ArchivePhase, ArchiveSetting, confirm_register,
     lineage::{LINEAGE_RECORD, Lineage},
     open_repository,
-    predecessor::encode_deployment_record,
+    predecessor::{encode_node_records, list_revoked_nodes, refuse_replaced_nodes},
     setting::{ARCHIVE_RECORD, SEALED_DIRECTORY_RECORD, decode_archive_setting, decode_record, get_cluster_id},
-    setting_versions::{Records, export_settings, has_current_command, merge_settings},
+    setting_versions::{Records, export_settings, has_current_command, has_setting_versions, merge_settings},
 };
 use crate::{
     Node, NodeError, NodeResult,
-    admin::SealedDirectory,
-    credentials::{ADMIN_TOKEN_FILE, Api, PROVISIONING_TOKEN_FILE, SERVICE_TOKEN_FILE, TokenHash},
+    admin::{SealedDirectory, StoredCredentials},
+    credentials::{Api, PROVISIONING_TOKEN_FILE, TokenHash},
     sign_in::{SIGN_IN_RECORD, SetAuth, get_auth_setting},
     trust::{TokensRecord, compute_fingerprint, find_trust_root, format_retired_key},
 };
 
 /// A state has them beside the merged settings. A restore has a rule of its own for each.
-const DESCRIPTIVE_RECORDS: [&str; 4] = [LINEAGE_RECORD, ADMIN_TOKEN_FILE, SERVICE_TOKEN_FILE, PLACEMENTS_RECORD];
+const DESCRIPTIVE_RECORDS: [&str; 2] = [LINEAGE_RECORD, PLACEMENTS_RECORD];
 const RECOVERY_RECORD: &str = "settings_recovery";
 /// Only in a stored state, once the operator has set a device issuer. Release 0.4.0 and earlier wrote none.
 const TRUST_ROOT_RECORD: &str = "trust_root";
@@ -69,7 +69,15 @@ pub(crate) struct ClusterState {
     pub records: Records,
 }
 
-impl SystemValue for ClusterState {}
+impl SystemValue for ClusterState {
+    /// Every restore decodes the state first. So release 0.4.0, which has version 1 and would ignore parts of the logs
+    /// and of `records`, refuses a location at which this release has archived.
+    const FORMAT_VERSION: u8 = 2;
+
+    fn decode_older(_version: u8, document: &[u8]) -> homestate_core::Result<Self> {
+        Self::decode_current(document)
+    }
+}
 
 impl ClusterState {
     pub fn get_archive_setting(&self) -> Option<ArchiveSetting> {
@@ -86,7 +94,23 @@ impl ClusterState {
 
     /// Reports whether a rotation or a waiver has made the cluster refuse `token` at `api`.
     pub fn is_token_revoked(&self, api: Api, token: &str) -> bool {
-        has_other_tokens(&self.records, api, &TokenHash::compute(token.as_bytes()))
+        self.get_token_hashes(api).is_some_and(|hashes| !hashes.contains(&TokenHash::compute(token.as_bytes())))
+    }
+
+    /// Release 0.4.0 and earlier stored them only after a rotation.
+    fn get_token_hashes(&self, api: Api) -> Option<Vec<TokenHash>> {
+        decode_record(&self.records, api.get_token_file()).map(|TokensRecord(hashes)| hashes)
+    }
+
+    pub fn describe_credentials(&self) -> NodeResult<StoredCredentials> {
+        Ok(StoredCredentials {
+            admin_tokens: self.get_token_hashes(Api::Admin),
+            service_tokens: self.get_token_hashes(Api::Service),
+            trust_root: self.get_trust_root(),
+            sealed_directory: self.get_sealed_directory(),
+            revoked_nodes: list_revoked_nodes(&self.records)?,
+            is_from_earlier_release: !has_setting_versions(&self.records),
+        })
     }
 
     pub fn get_trust_root(&self) -> Option<TrustRoot> {
@@ -98,21 +122,6 @@ impl ClusterState {
         self.records.contains_key(&format_retired_key(&compute_fingerprint(trust_root)))
             || self.get_trust_root().is_some_and(|current| current != *trust_root)
     }
-}
-
-fn has_other_tokens(records: &Records, api: Api, hash: &TokenHash) -> bool {
-    decode_record(records, api.get_token_file()).is_some_and(|TokensRecord(hashes)| !hashes.contains(hash))
-}
-
-/// Fails unless the archive's `records` accept each of `tokens`. Release 0.4.0 listed no revoked token, so a token of
-/// that release counts as revoked once the archive has others.
-pub(crate) fn check_untracked_tokens(records: &Records, tokens: &[(Api, TokenHash)]) -> NodeResult<()> {
-    let Some((api, _)) = tokens.iter().find(|(api, hash)| has_other_tokens(records, *api, hash)) else { return Ok(()) };
-    Err(NodeError::Conflict(format!(
-        "the archive accepts another {name} token, so this directory's may be revoked; use a current cluster \
-         directory, or run `cluster rotate-token {name}` and its --finish first",
-        name = api.get_name()
-    )))
 }
 
 /// Returns the running archive if it may have settings that `map` lacks.
@@ -155,7 +164,13 @@ pub(crate) async fn encode_cluster_state(node: &Node) -> NodeResult<(u64, Bytes)
     }
     records
         .extend(DESCRIPTIVE_RECORDS.iter().filter_map(|key| Some((key.to_string(), map.records.get(*key)?.clone()))));
-    records.extend([encode_deployment_record(node, &map)?]);
+    for api in [Api::Admin, Api::Service] {
+        let encode_own_hashes =
+            || system::encode_value(&TokensRecord(node.trust.list_token_hashes(api))).map(Vec::from);
+        let value = map.records.get(api.get_token_file()).cloned().map_or_else(encode_own_hashes, Ok)?;
+        records.insert(api.get_token_file().to_owned(), value);
+    }
+    records.extend(encode_node_records(node, &map)?);
     if let Some(setting) = decode_archive_setting(&map) {
         records.insert(ARCHIVE_RECORD.to_owned(), system::encode_value(&setting)?.into());
     }
@@ -252,8 +267,13 @@ pub(crate) async fn inherit_settings(
     source: SettingsSource<'_>,
     archive_id: Option<u64>,
 ) -> NodeResult<()> {
+    node.trust.pin_credentials().await?;
     // The states of each owner of a location have versions of their own.
     merge_state(node, 0, records).await?;
+    // A drill may have the node ids of the cluster that it copies.
+    if archive_id.is_some() {
+        refuse_replaced_nodes(node, records).await?;
+    }
     if let SettingsSource::Unconfirmed(provisioning_hash) = source {
         revoke_unconfirmed_credentials(node, provisioning_hash).await?;
     }
@@ -279,6 +299,7 @@ async fn recover_from_location(
         }
         return Ok(false);
     };
+    refuse_replaced_nodes(node, &records).await?;
     merge_state(node, version, &records).await?;
     check_no_retired_credential(node, &records, &[Api::Admin, Api::Service, Api::Provisioning]).map(|()| true)
 }
@@ -330,4 +351,24 @@ async fn revoke_unconfirmed_credentials(node: &Node, provisioning_hash: Option<&
             .await?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The type of release 0.4.0 and earlier.
+    #[derive(Serialize, Deserialize)]
+    struct EarlierClusterState(u32, Records);
+
+    impl SystemValue for EarlierClusterState {}
+
+    #[test]
+    fn earlier_release_refuses_the_state_and_its_own_is_read() {
+        let records = Records::from([("key".to_owned(), vec![1, 2])]);
+        let earlier = system::encode_value(&EarlierClusterState(8, records.clone())).unwrap();
+        let state: ClusterState = system::decode_value(&earlier).unwrap();
+        assert_eq!((state.initial_shard_count, &state.records), (8, &records));
+        assert!(system::decode_value::<EarlierClusterState>(&system::encode_value(&state).unwrap()).is_err());
+    }
 }

@@ -50,8 +50,8 @@ pub(crate) use self::{
         announce_restore, cancel_awaited_restore, check_route_open, clear_awaited_restore, get_restore_marker_path,
     },
     cluster_state::{
-        ClusterState, SettingsSource, check_backup_residency, check_no_retired_credential, check_untracked_tokens,
-        encode_cluster_state, inherit_settings, read_stored_state, recover_settings, write_archive_summary,
+        ClusterState, SettingsSource, check_backup_residency, check_no_retired_credential, encode_cluster_state,
+        inherit_settings, read_stored_state, recover_settings, write_archive_summary,
     },
     host::{NodeArchive, confirm_register},
     lease::{LEASE_DURATION, LeaseExpiry},

@@ -6,10 +6,13 @@ use homestate_consensus::{ClusterChange, ClusterMap};
 use homestate_core::system::{self, SystemValue};
 use serde::{Deserialize, Serialize};
 
+use super::setting_versions::Records;
 use crate::{Node, NodeError, NodeId, NodeResult};
 
 /// Only in a backup's records.
 const DEPLOYMENT_RECORD: &str = "deployment";
+/// The same. Release 0.4.0 and earlier wrote none.
+const GENERATIONS_RECORD: &str = "node_generations";
 
 #[derive(Serialize, Deserialize)]
 struct Deployment {
@@ -24,6 +27,16 @@ struct Deployment {
 
 impl SystemValue for Deployment {}
 
+/// The highest generation with which each reissued node has run.
+#[derive(Serialize, Deserialize)]
+struct NodeGenerations(BTreeMap<NodeId, u64>);
+
+impl SystemValue for NodeGenerations {}
+
+fn decode_deployment(records: &Records) -> NodeResult<Option<Deployment>> {
+    Ok(records.get(DEPLOYMENT_RECORD).map(|value| system::decode_value(value)).transpose()?)
+}
+
 fn describe_deployment(node: &Node, map: &ClusterMap) -> Deployment {
     let revoked_nodes = map.list_revoked_nodes();
     Deployment {
@@ -36,16 +49,42 @@ fn describe_deployment(node: &Node, map: &ClusterMap) -> Deployment {
     }
 }
 
-pub(super) fn encode_deployment_record(node: &Node, map: &ClusterMap) -> NodeResult<(String, Vec<u8>)> {
-    Ok((DEPLOYMENT_RECORD.to_owned(), system::encode_value(&describe_deployment(node, map))?.into()))
+pub(super) fn encode_node_records(node: &Node, map: &ClusterMap) -> NodeResult<[(String, Vec<u8>); 2]> {
+    Ok([
+        (DEPLOYMENT_RECORD.to_owned(), system::encode_value(&describe_deployment(node, map))?.into()),
+        (GENERATIONS_RECORD.to_owned(), system::encode_value(&NodeGenerations(map.list_node_generations()))?.into()),
+    ])
+}
+
+pub(super) fn list_revoked_nodes(records: &Records) -> NodeResult<BTreeSet<NodeId>> {
+    Ok(decode_deployment(records)?.map(|stored| stored.revoked_nodes).unwrap_or_default())
+}
+
+/// Makes the cluster refuse each node credential that a stored state's `records` list as revoked or reissued. Both
+/// lists only grow, so they need no version.
+pub(super) async fn refuse_replaced_nodes(node: &Node, records: &Records) -> NodeResult<()> {
+    let map = node.settings.read_cluster_map().await?;
+    let own = describe_deployment(node, &map);
+    let Some(stored) = decode_deployment(records)?.filter(|stored| stored.node_issuer_key == own.node_issuer_key)
+    else {
+        return Ok(());
+    };
+    let mut changes =
+        Vec::from_iter(stored.revoked_nodes.difference(&own.revoked_nodes).map(|id| ClusterChange::RevokeNode(*id)));
+    if let Some(value) = records.get(GENERATIONS_RECORD) {
+        let (NodeGenerations(generations), known) = (system::decode_value(value)?, map.list_node_generations());
+        let later = generations.into_iter().filter(|(id, generation)| known.get(id) < Some(generation));
+        changes.extend(later.map(|(id, generation)| ClusterChange::RaiseGeneration(id, generation)));
+    }
+    futures::future::try_join_all(changes.into_iter().map(|change| node.consensus.change_cluster(change))).await?;
+    Ok(())
 }
 
 /// Revokes the node ids that the cluster of a backup's `records` has used up. Fails if a member has one of them, or
 /// if this cluster would end that cluster's webhooks for lack of targets.
-pub(crate) async fn succeed_cluster(node: &Node, records: &BTreeMap<String, Vec<u8>>) -> NodeResult<()> {
-    let Some(value) = records.get(DEPLOYMENT_RECORD) else { return Ok(()) };
-    let (previous, own): (Deployment, _) =
-        (system::decode_value(value)?, describe_deployment(node, &*node.settings.read_cluster_map().await?));
+pub(crate) async fn succeed_cluster(node: &Node, records: &Records) -> NodeResult<()> {
+    let Some(previous) = decode_deployment(records)? else { return Ok(()) };
+    let own = describe_deployment(node, &*node.settings.read_cluster_map().await?);
     if previous.node_issuer_key != own.node_issuer_key {
         return Ok(());
     }

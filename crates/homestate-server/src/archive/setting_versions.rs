@@ -93,6 +93,11 @@ pub(super) fn has_current_command(map: &ClusterMap, key: &str) -> bool {
     map.get_command_version(key).is_some_and(|version| map.is_in_current_incarnation(version))
 }
 
+/// Reports whether release 0.5.0 or later has written `stored`.
+pub(super) fn has_setting_versions(stored: &Records) -> bool {
+    stored.contains_key(STORED_VERSIONS_RECORD)
+}
+
 /// Returns the version of the whole of `map`, and the records that [`merge_settings`] reads.
 pub(super) fn export_settings(map: &ClusterMap) -> Result<(u64, Records)> {
     let is_exported = |key: &str| {

@@ -155,7 +155,11 @@ async fn clear_files(node: &Arc<Node>, household: HouseholdId, index: u64, role:
             return Some("cannot compact the household".to_owned());
         }
     }
-    (!node.consensus.erase_log(shard, index).await).then(|| "still needs its Raft log".to_owned())
+    if !node.consensus.erase_log(shard, index).await {
+        return Some("still needs its Raft log".to_owned());
+    }
+    node.cancel_exports(household).await;
+    None
 }
 
 /// The handler of [`CLEAR_PATH`].

@@ -41,15 +41,6 @@ impl ClusterDirectory {
         parse_lineage_id(&self.read_service_token().ok()?)
     }
 
-    /// Returns the hashes of this directory's tokens that an earlier release has generated, and may have revoked.
-    pub fn list_untracked_tokens(&self) -> Vec<(Api, TokenHash)> {
-        let read_untracked = |api: Api| {
-            let token = credentials::read_token(&self.get_path().join(api.get_token_file())).ok()?;
-            (!credentials::is_tracked_token(&token)).then(|| (api, TokenHash::compute(token.as_bytes())))
-        };
-        [Api::Admin, Api::Service].into_iter().filter_map(read_untracked).collect()
-    }
-
     /// It fails before the cluster has changed if the directory cannot store the token.
     pub fn draw_lineage(&self) -> Result<PendingLineage<'_>> {
         let id = rand::random();

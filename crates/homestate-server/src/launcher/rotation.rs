@@ -197,7 +197,7 @@ impl ClusterDirectory {
         for node in self.manifest.revoked_nodes.iter().filter(|node| !configuration.revoked_nodes.contains(node)) {
             let is_member = configuration.nodes.iter().any(|member| member.id == *node);
             ensure!(!is_member, "node {node} was removed and is a member again; use `cluster init --from`");
-            send_revocation(&client, *node, true).await?;
+            repeat_revocation(&client, *node).await?;
         }
         Ok(())
     }
@@ -296,7 +296,18 @@ impl ClusterDirectory {
     }
 }
 
-pub(super) async fn send_revocation(client: &AdminClient, node: crate::NodeId, force: bool) -> Result<Done> {
+/// Revokes `node` during a restore, whose archive may be lost or not yet recovered. The restore then stores the revocation.
+pub(super) async fn repeat_revocation(client: &AdminClient, node: crate::NodeId) -> Result<()> {
+    let single_attempt = client.clone().with_retry_timeout(std::time::Duration::ZERO);
+    let try_revoke = async |sender| {
+        let Err(error) = send_revocation(sender, node, true).await else { return Ok(()) };
+        let is_committed = client.exclude_node(node).get_configuration().await?.revoked_nodes.contains(&node);
+        if is_committed { Ok(()) } else { Err(error) }
+    };
+    if try_revoke(&single_attempt).await.is_ok() { Ok(()) } else { try_revoke(client).await }
+}
+
+async fn send_revocation(client: &AdminClient, node: crate::NodeId, force: bool) -> Result<Done> {
     let path = format!("/v1/admin/cluster/nodes/{node}/revoke");
     Ok(client.exclude_node(node).call(Method::POST, &path, &RevokeNode { force }).await?)
 }

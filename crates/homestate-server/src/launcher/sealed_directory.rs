@@ -17,14 +17,12 @@ use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundK
 
 use super::{ClusterDirectory, MANIFEST_FILE, archive_record::write_record, lineage::generate_lineage_token};
 use crate::{
-    admin::{
-        AdminError, ArchiveRecord, BackupLocation, ClusterConfiguration, Done, Method, SealedDirectory, StoredIssuer,
-    },
+    admin::{AdminError, ArchiveRecord, ClusterConfiguration, Done, Method, SealedDirectory, StoredCredentials},
     archive::{ClusterState, open_repository, read_stored_state},
     config::Config,
     credentials::{
         ADMIN_TOKEN_FILE, AUTHORITY_FILE, Api, PROVISIONING_TOKEN_FILE, ROOT_CERTIFICATE_FILE, SERVICE_TOKEN_FILE,
-        TokenHash, generate_token, read_token,
+        TokenHash, generate_token, is_tracked_token, read_token,
     },
     files,
 };
@@ -70,28 +68,59 @@ impl ClusterDirectory {
         }
     }
 
-    /// Call it before a restore from the archive at `location`. Release 0.4.0 listed no replaced device issuer, so one of that
-    /// release counts as replaced once the archive has another.
-    pub async fn check_untracked_issuer(&self, location: &str) -> Result<()> {
+    fn read_untracked_token(&self, api: Api) -> Option<String> {
+        read_token(&self.path.join(api.get_token_file())).ok().filter(|token| !is_tracked_token(token))
+    }
+
+    /// Reports whether [`Self::check_untracked_credentials`] has anything to compare.
+    pub fn has_untracked_credential(&self) -> bool {
+        [Api::Admin, Api::Service].into_iter().any(|api| self.read_untracked_token(api).is_some())
+            || self.read_authority().ok().flatten().is_some_and(|authority| !authority.is_issuer_tracked())
+    }
+
+    /// Fails if this directory has a device issuer, or a token of `apis`, that release 0.4.0 or earlier has generated,
+    /// and `stored` has another. Those releases listed no replaced credential. If one of them has also written
+    /// `stored`, either may be the later one, and the operator's assertion `is_current` decides.
+    pub fn check_untracked_credentials(
+        &self,
+        stored: &StoredCredentials,
+        apis: &[Api],
+        is_current: bool,
+    ) -> Result<()> {
+        if is_current && stored.is_from_earlier_release {
+            return Ok(());
+        }
+        let assertion = match stored.is_from_earlier_release {
+            true => "; if the location is older than this directory, add --reset-credentials",
+            false => "",
+        };
+        for (api, hashes) in [(Api::Admin, &stored.admin_tokens), (Api::Service, &stored.service_tokens)] {
+            let untracked = self.read_untracked_token(api).filter(|_| apis.contains(&api));
+            let Some((token, hashes)) = untracked.zip(hashes.as_ref()) else { continue };
+            ensure!(
+                hashes.contains(&TokenHash::compute(token.as_bytes())),
+                "the location accepts another {name} token, so this directory's may be revoked; use a current cluster \
+                 directory, or run `cluster rotate-token {name}` and its --finish first{assertion}",
+                name = api.get_name()
+            );
+        }
         let Some(authority) = self.read_authority()?.filter(|authority| !authority.is_issuer_tracked()) else {
             return Ok(());
         };
-        let request = BackupLocation { location: location.to_owned() };
-        let client = self.build_admin_client()?.with_adaptive_timeout();
-        let stored: StoredIssuer = client.call(Method::POST, "/v1/admin/restores/issuer", &request).await?;
         let key = parse_recovery_key(&self.derive_recovery_key()?)?;
         // The key of another authority does not open the copy, and none of its certificates are valid here.
         let read_sealed_root = || {
-            let texts = unseal_files(&key, stored.sealed_directory?).ok()?;
+            let texts = unseal_files(&key, stored.sealed_directory.clone()?).ok()?;
             Some(serde_json::from_str::<CertificateAuthority>(texts.get(AUTHORITY_FILE)?).ok()?.trust_root().clone())
         };
         let own = authority.trust_root();
-        let archived = stored.trust_root.or_else(read_sealed_root);
+        let archived = stored.trust_root.clone().or_else(read_sealed_root);
         ensure!(
             archived
                 .is_none_or(|archived| archived == *own || archived.get_node_issuer_key() != own.get_node_issuer_key()),
-            "the archive has another device issuer, so this directory's may be replaced; use a current cluster directory, \
-             such as that of `cluster recover-directory`, or run `cluster replace-device-issuer` first"
+            "the location has another device issuer, so this directory's may be replaced; use a current cluster \
+             directory, such as that of `cluster recover-directory`, or run `cluster replace-device-issuer` \
+             first{assertion}"
         );
         Ok(())
     }

@@ -1,9 +1,11 @@
 //! The credentials in a restore of stalled shards. A recreated metadata group continues from a survivor's map, which
 //! lacks the rotations and revocations that the survivor missed.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result};
 
-use super::{ClusterDirectory, rotation::send_revocation};
+use super::{ClusterDirectory, rotation::repeat_revocation};
 use crate::{
     NodeId,
     admin::{AdminClient, ClusterConfiguration, METADATA_SHARD},
@@ -53,17 +55,24 @@ impl ClusterDirectory {
         Ok(())
     }
 
-    /// Call it before the recreated shards serve. It repeats this directory's revocations of nodes, and fails if the
-    /// cluster has other credentials. Only the operator can tell which are the current ones.
+    /// Revokes the nodes that this directory lists as revoked, and `archived_nodes`. Call it before a data shard is
+    /// recreated, which would replicate to them.
+    pub async fn repeat_revocations(&self, client: &AdminClient, archived_nodes: &BTreeSet<NodeId>) -> Result<()> {
+        let known_nodes = client.get_configuration().await?.revoked_nodes;
+        for node in self.manifest.revoked_nodes.union(archived_nodes).filter(|node| !known_nodes.contains(node)) {
+            repeat_revocation(client, *node).await?;
+        }
+        Ok(())
+    }
+
+    /// Call it before the recreated shards serve. It fails if the cluster has other credentials than this directory.
+    /// Only the operator can tell which are the current ones.
     pub async fn prepare_shard_restore(
         &self,
         client: &AdminClient,
         is_metadata_recreated: bool,
     ) -> Result<ClusterConfiguration> {
         let configuration = client.get_configuration().await?;
-        for node in self.manifest.revoked_nodes.iter().filter(|node| !configuration.revoked_nodes.contains(node)) {
-            send_revocation(client, *node, true).await?;
-        }
         let check = async {
             let apis = [Api::Admin, Api::Service];
             self.check_secrets(&configuration, is_metadata_recreated, &apis)?;

@@ -4,8 +4,12 @@ use std::{collections::BTreeSet, num::NonZeroUsize};
 
 use anyhow::{Context, Result, ensure};
 use homestate_core::HouseholdId;
-use homestate_server::admin::{
-    AdminClient, BackupPlan, BackupProgress, CheckRestore, Done, Method, RestoreScope, StartRestore,
+use homestate_server::{
+    admin::{
+        AdminClient, BackupLocation, BackupPlan, BackupProgress, CheckRestore, Done, Method, RestoreScope,
+        StartRestore, StoredCredentials,
+    },
+    credentials::Api,
 };
 use serde_json::json;
 
@@ -57,8 +61,9 @@ pub struct RestoreArgs {
     /// With --stalled-shards or --shard: assert that the cluster has no archive, and use the surviving replicas alone
     #[arg(long, conflicts_with = "location")]
     pub no_archive: bool,
-    /// With --stalled-shards or --shard: make the cluster accept only this directory's tokens and device issuer
-    #[arg(long)]
+    /// Assert that this directory's tokens and device issuer are current. A restore of shards makes the cluster accept
+    /// only those
+    #[arg(long, conflicts_with = "household")]
     pub reset_credentials: bool,
     /// The shards in progress at once. A node works on at most 4 [default: 8 per node]
     #[arg(long)]
@@ -67,7 +72,6 @@ pub struct RestoreArgs {
 
 pub async fn run_restore(args: RestoreArgs) -> Result<Output> {
     let (directory, is_shard_restore) = (args.cluster.open_directory()?, args.stalled_shards || !args.shard.is_empty());
-    ensure!(is_shard_restore || !args.reset_credentials, "--reset-credentials needs --stalled-shards or --shard");
     ensure!(is_shard_restore || !args.no_archive, "--no-archive needs --stalled-shards or --shard");
     if is_shard_restore {
         return restore_stalled_shards(&directory, &args).await;
@@ -83,8 +87,11 @@ pub async fn run_restore(args: RestoreArgs) -> Result<Output> {
     if household.is_none() && (drill || !allow_gaps) {
         check_serving_shards(&client, &args, &location).await?;
     }
-    if household.is_none() && !drill && !new_lineage {
-        directory.check_untracked_issuer(&location).await?;
+    if household.is_none() {
+        // A new lineage, as in a drill, replaces the service token.
+        let apis = if new_lineage || drill { &[Api::Admin][..] } else { &[Api::Admin, Api::Service] };
+        let stored = read_stored_credentials(&client, &location).await?;
+        directory.check_untracked_credentials(&stored, apis, args.reset_credentials)?;
     }
     if !drill {
         directory.prepare_restore(household.is_none(), new_lineage).await?;
@@ -102,7 +109,6 @@ pub async fn run_restore(args: RestoreArgs) -> Result<Output> {
         lineage_id: directory.read_lineage_id(),
         new_lineage: pending.as_ref().map(|pending| pending.lineage.clone()),
         provisioning_token_hash: directory.read_provisioning_hash()?,
-        untracked_tokens: directory.list_untracked_tokens(),
         archive_location: args.archive.clone(),
         known_archive: directory.read_archive_record()?,
     };
@@ -137,6 +143,11 @@ pub async fn run_restore(args: RestoreArgs) -> Result<Output> {
     client.call::<Done>(Method::POST, "/v1/admin/restores/complete", &plan).await?;
     collect_losses(&client, household, &mut total).await?;
     Ok(build_output(total, "backup", json!(plan.backup)))
+}
+
+pub(super) async fn read_stored_credentials(client: &AdminClient, location: &str) -> Result<StoredCredentials> {
+    let request = BackupLocation { location: location.to_owned() };
+    Ok(client.with_adaptive_timeout().call(Method::POST, "/v1/admin/restores/credentials", &request).await?)
 }
 
 /// Fails before anything has changed if the restore would fail in a shard that serves households, which would stop it.

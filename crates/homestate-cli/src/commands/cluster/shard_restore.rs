@@ -12,6 +12,7 @@ use homestate_server::{
         AdminClient, AdminError, BackupLocation, BackupPlan, ClusterConfiguration, ClusterStatus, Done, METADATA_SHARD,
         Method, RecoverShard, RecreateGroup, ReplicaRole, ReplicaStatus,
     },
+    credentials::Api,
     launcher::ClusterDirectory,
 };
 use serde_json::json;
@@ -19,7 +20,7 @@ use serde_json::json;
 use super::{
     archive::{abandon_archive, get_archive_status, try_upload_directory},
     backup::{run_shard_steps, run_step},
-    restore::{RestoreArgs, build_output, collect_losses},
+    restore::{RestoreArgs, build_output, collect_losses, read_stored_credentials},
 };
 use crate::output::Output;
 
@@ -36,8 +37,20 @@ pub(super) async fn restore_stalled_shards(directory: &ClusterDirectory, args: &
         bail!("the cluster archives to {location}; omit --no-archive, or add --new-lineage if that is lost");
     }
     let (mut stalled_shards, mut status) = find_stalled_shards(client, &args.shard).await?;
-    status.nodes.iter_mut().for_each(|node| node.revoked |= directory.is_node_revoked(node.id));
-    let (client, shard_count) = (&client.with_members(&status), status.shard_count);
+    // No group is recreated on a revoked node. An unreadable location must not prevent the recreation of the metadata
+    // group, which the commands that give up the archive need.
+    let mut stored = None;
+    if let Some(location) = location.as_ref().filter(|_| stalled_shards.contains(&METADATA_SHARD)) {
+        stored = read_stored_credentials(&client.clone().with_retry_timeout(ELECTION_TIMEOUT), location).await.ok();
+    }
+    let archived_revocations = stored.as_ref().map(|stored| stored.revoked_nodes.clone()).unwrap_or_default();
+    let is_revoked = |id| directory.is_node_revoked(id) || archived_revocations.contains(&id);
+    status.nodes.iter_mut().for_each(|node| node.revoked |= is_revoked(node.id));
+    let select_members = |client: &AdminClient| {
+        let revoked_nodes = status.nodes.iter().filter(|node| node.revoked);
+        revoked_nodes.fold(client.with_members(&status), |client, node| client.exclude_node(node.id))
+    };
+    let (client, shard_count) = (&select_members(client), status.shard_count);
     if let Some(shard) = args.shard.iter().find(|shard| **shard >= shard_count && **shard != METADATA_SHARD) {
         bail!("the cluster has no shard {shard}");
     }
@@ -92,17 +105,31 @@ pub(super) async fn restore_stalled_shards(directory: &ClusterDirectory, args: &
          replicas alone with --no-archive"
     );
     // The metadata group goes first, because the others' restores read the cluster map.
-    for &shard in stalled_shards.iter().rev() {
-        let survivors = replicas.get(&shard).map_or(&[][..], Vec::as_slice);
-        let candidates = match shard {
-            METADATA_SHARD => select_metadata_nodes(survivors, &map_versions),
-            _ => select_survivor(survivors).map_or(up_nodes.clone(), |node| vec![node]),
+    let get_survivors = |shard| replicas.get(&shard).map_or(&[][..], Vec::as_slice);
+    if stalled_shards.contains(&METADATA_SHARD) {
+        let candidates = select_metadata_nodes(get_survivors(METADATA_SHARD), &map_versions);
+        recreate_group(client, METADATA_SHARD, candidates).await?;
+    }
+    if let Some(location) = location.as_ref().filter(|_| is_metadata_recreated && directory.has_untracked_credential())
+    {
+        let stored = match stored {
+            Some(stored) => stored,
+            None => read_stored_credentials(client, location).await.context(
+                "cannot read the location's credentials; if the archive has moved, name it with --location, and if it \
+                 is lost, add --new-lineage",
+            )?,
         };
+        let apis = if args.new_lineage { &[Api::Admin][..] } else { &[Api::Admin, Api::Service] };
+        directory.check_untracked_credentials(&stored, apis, args.reset_credentials)?;
+    }
+    directory.repeat_revocations(client, &archived_revocations).await?;
+    for &shard in stalled_shards.iter().rev().filter(|shard| **shard != METADATA_SHARD) {
+        let candidates = select_survivor(get_survivors(shard)).map_or(up_nodes.clone(), |node| vec![node]);
         recreate_group(client, shard, candidates).await?;
     }
     let client = &if args.reset_credentials {
         directory.reset_credentials(client).await?;
-        directory.build_admin_client()?.with_members(&status)
+        select_members(&directory.build_admin_client()?)
     } else {
         client.clone()
     };

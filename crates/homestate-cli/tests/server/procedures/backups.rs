@@ -13,6 +13,7 @@ mod paused_steps;
 mod placements;
 mod repeated_restores;
 mod replaced_clusters;
+mod replaced_credentials;
 mod settings;
 mod short_disks;
 mod survivors;

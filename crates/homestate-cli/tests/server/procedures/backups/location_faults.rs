@@ -193,3 +193,18 @@ async fn damaged_summary_of_a_kept_backup_fails_no_backup_and_suspends_pruning()
         expect_success(&format!("cluster verify-backup {}", location.option), cluster.get_path()).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn erasure_that_arrives_as_an_outage_begins_gets_status_503() {
+    let (cluster, location) = (start_single_shard().await, Location::create());
+    let household = cluster.create_household().await;
+    location.back_up(&cluster).await;
+    put_rule(&cluster, 1, household, "erased").await;
+    location.unmount();
+    let (path, body) = (format!("/v1/households/{household}/erase"), json!({"prefix": "rule"}));
+    let result = build_service_client(&cluster, 1).call::<Value>(Method::POST, &path, &body).await;
+    assert!(matches!(result, Err(AdminError::Refused { status: 503, .. })), "{result:?}");
+    location.mount();
+    call_service(&cluster, household, "erase", &body).await;
+    assert_eq!(get_rule(&cluster, household).await, Value::Null);
+}

@@ -29,6 +29,4 @@ indexes the household. A model tester of the fixes found that. Without the rule 
 A retirement of a whole range would need no space, but a new operation in every reader of the
 log; it was not tried.
 
-**Open.** Disks that 0.4.0 had filled recovered with 285 MiB free, and the erasure ended. With 90 MiB the shard had a leader,
-but the erasure had not ended after 100 s, and other households' puts were often refused (one run each). The likely cause is
-that the tail which 0.4.0 left is indexed in one step, which does not fit.
+**Found later.** [The tail that 0.4.0 left](upgraded-erasure-stalls-on-full-disks.md).

@@ -57,6 +57,9 @@ impl Job {
 
 impl Node {
     pub(crate) fn maintain_household(&self, household: &Arc<Household>, job: Job) -> Result<()> {
+        if job == Job::Reclaim {
+            self.reclaim_long_tail(household)?;
+        }
         self.compact_without(household, job, RoaringTreemap::new())
     }
 
@@ -67,11 +70,25 @@ impl Node {
         job: Job,
         dropped_positions: RoaringTreemap,
     ) -> Result<()> {
+        self.maintain_tail_prefix(household, job, dropped_positions, u64::MAX)
+    }
+
+    /// Indexes only the oldest tail files within `max_tail_bytes`, and at least one.
+    fn maintain_tail_prefix(
+        &self,
+        household: &Arc<Household>,
+        job: Job,
+        dropped_positions: RoaringTreemap,
+        max_tail_bytes: u64,
+    ) -> Result<()> {
         let mut maintenance = household.maintenance.lock();
         let erasure_count = household.state.lock().erasure_count;
-        let log = self.seal_tail(household)?;
+        let mut log = self.seal_tail(household)?;
+        let file_count = shortage::count_prefix_files(&log, max_tail_bytes);
+        let (is_prefix, retention) = (file_count < log.tail.len(), Retention::for_dropped(dropped_positions));
+        log.tail.truncate(file_count);
         let result = self
-            .run_step(household, || self.run_job(household, &log, job, Retention::for_dropped(dropped_positions)))
+            .run_step(household, || self.run_job(household, &log, is_prefix, job, retention))
             .and_then(|plan| plan.map_or(Ok(()), |plan| self.finish_compaction(household, plan, &mut maintenance)));
         let mut writer = self.writer.lock();
         writer.schedule_cleanup(household);
@@ -113,11 +130,12 @@ impl Node {
         Ok(log)
     }
 
-    /// Returns the compaction that remains after the first step.
+    /// Returns the compaction that remains after the first step. If `log` `is_prefix`, its head follows its tail files.
     fn run_job(
         &self,
         household: &Household,
         log: &LogState,
+        is_prefix: bool,
         job: Job,
         mut retention: Retention,
     ) -> Result<Option<CompactionPlan>> {
@@ -126,6 +144,13 @@ impl Node {
             open_truncated(&file.id.get_path(&directory), file.length)?;
         }
         let mut cache = LogCache::load(directory, log)?;
+        if is_prefix {
+            let indexed_position = cache.manifest.runs.last().map_or(0, |run| run.last_position);
+            cache.head = cache
+                .epochs
+                .get_cursor(cache.tail.last().map_or(indexed_position, |record| record.positions.get_last()));
+        }
+        let log = &LogState { head: cache.head, ..log.clone() };
         if !household.are_user_keys_read.swap(false, Relaxed)
             && job == Job::Index
             && let Some(deferred) = deferral::defer_tail(&mut cache, log, &self.options)?

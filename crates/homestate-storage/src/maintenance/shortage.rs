@@ -11,7 +11,39 @@ use crate::{
     reader::LogCache, storage::Node,
 };
 
+/// Returns how many of the oldest tail files of `log` are within `max_bytes`. They include the first that is not empty.
+pub(super) fn count_prefix_files(log: &LogState, max_bytes: u64) -> usize {
+    let mut byte_count = 0;
+    let is_within = |length: &u64| {
+        byte_count += length;
+        *length == 0 || byte_count == *length || byte_count <= max_bytes
+    };
+    log.tail.iter().map(|tail| tail.file.length).take_while(is_within).count()
+}
+
 impl Node {
+    /// Reclaims the oldest files of a tail whose one run may not fit, until that of the rest does. Each frees the space for
+    /// the next.
+    pub(super) fn reclaim_long_tail(&self, household: &Arc<Household>) -> Result<()> {
+        // Appends add further files meanwhile.
+        let file_count = household.state.lock().written.tail.len();
+        for _ in 0..file_count {
+            let (log, max_bytes) = (household.state.lock().written.clone(), self.read_free_space()?.free_bytes / 2);
+            if count_prefix_files(&log, max_bytes) == log.tail.len() {
+                break;
+            }
+            match self.maintain_tail_prefix(household, Job::Reclaim, Default::default(), max_bytes) {
+                // The run is installed, and a later step compacts what this one had no space for.
+                Err(StorageError::NoSpace { .. }) if household.state.lock().written.manifest != log.manifest => {}
+                result => result?,
+            }
+            // The readers of the previous manifest end first.
+            household.caches.iter().for_each(|cache| drop(cache.lock()));
+            self.checkpoint()?;
+        }
+        Ok(())
+    }
+
     pub(crate) fn queue_reclaims(&self) {
         if !self.read_free_space().is_ok_and(|space| space.free_bytes < space.reserve_bytes) {
             return;

@@ -365,6 +365,15 @@ fn retirement_of_an_index_that_exceeds_the_free_space_completes() {
 
 #[test]
 fn unindexed_retirements_are_reclaimed_although_their_run_takes_most_of_the_free_space() {
+    check_unindexed_retirements(1200);
+}
+
+#[test]
+fn unindexed_retirements_are_reclaimed_although_their_run_exceeds_the_free_space() {
+    check_unindexed_retirements(3600);
+}
+
+fn check_unindexed_retirements(retired_count: u64) {
     let mut replica = Replica::create(1);
     let build_key = |number| String::from_iter(generate_bytes(number, 250).iter().map(|byte| format!("{byte:02x}")));
     let build_step = |first: u64| (first..first + 20).map(build_key);
@@ -374,7 +383,14 @@ fn unindexed_retirements_are_reclaimed_although_their_run_takes_most_of_the_free
     }
     let initial_bytes = replica.disk.count_used_bytes();
     // Release 0.4.0 left such a tail.
-    for first in (0..1200).step_by(20) {
+    for first in (0..retired_count).step_by(20) {
+        if first > 0 && first % 1200 == 0 {
+            // Each failed job starts another tail file.
+            replica.storage.checkpoint().unwrap();
+            replica.set_free_bytes(50 << 10);
+            replica.storage.reclaim_retired_writes(HOUSEHOLD).unwrap_err();
+            replica.set_free_bytes(100 << 20);
+        }
         let build_retirement = |key| Write { operation: Operation::Retire, ..Write::delete(key) };
         replica.apply_writes(build_step(first).map(build_retirement).collect());
     }
@@ -382,8 +398,9 @@ fn unindexed_retirements_are_reclaimed_although_their_run_takes_most_of_the_free
     replica.set_free_bytes(500 << 10);
     replica.storage.reclaim_retired_writes(HOUSEHOLD).unwrap();
     assert!(replica.disk.count_used_bytes() < initial_bytes);
-    let household = replica.storage.get_household(HOUSEHOLD).unwrap();
-    assert_logs_match(&mut household.lock().unwrap(), &mut replica.expected, &[]);
+    for storage in [replica.storage.clone(), open_storage(&replica.disk.copy_after_power_loss(0))] {
+        assert_logs_match(&mut storage.get_household(HOUSEHOLD).unwrap().lock().unwrap(), &mut replica.expected, &[]);
+    }
 }
 
 #[test]

@@ -1,0 +1,22 @@
+# An erasure that had filled the disks under 0.4.0 did not end after the upgrade
+
+**Found by** a model tester of load and limits.
+
+**Symptom.** With 90 MiB free the erasure added 0.5 MB a second and freed nothing.
+
+**Cause.** 0.4.0 had left 70 to 120 MB of retirements unindexed. Nothing is compacted before their index run exists, that run repeats each key, and a job's
+file may take only half of the free space.
+
+**Fix.** A reclaim indexes the oldest tail files first, and compacts after each such part. A run may take up to seven eighths of the free space if the
+compaction after it frees as much.
+
+**Failed attempt.** The higher limit alone passed 3 of 5 runs. In the traced failure the followers' run still did not fit, and they filled their disks.
+With both changes 3 of 3 runs passed (test profile, a loaded machine).
+
+**Siblings.** Any long tail of deletes on a short disk. The run of one tail file, which has about 64 MiB, must still fit. The leader still continues at
+1 MiB a second while a follower cannot reclaim.
+
+**Tests.** `unindexed_retirements_are_reclaimed_although_their_run_takes_most_of_the_free_space` and `..._exceeds_the_free_space`. The script is deleted
+although it needs 0.4.0, because its setup depends on timing.
+
+**Cost.** During a shortage a long tail becomes several runs, with a checkpoint after each.

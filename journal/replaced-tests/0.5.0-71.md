@@ -8,3 +8,4 @@
 | `restored_store_ends_the_unclaimed_effect_of_a_forgotten_action_and_a_copy_does_not` | It expected a copy to leave the effect of a store that has been silent since its replacement, which is the bug `moved-store-leaves-effect-unclaimed` | `store_ends_the_unclaimed_effect_of_a_forgotten_action_unless_another_coexists`: that effect is `not_run`, refunded and never run by the original. It succeeds if the original has synchronized since |
 | `renewed_permit_of_a_resubmitted_action_keeps_the_first_expiry` | Its setup needed that effect to stay unclaimed | The original synchronizes once after the copy. The checks are the same |
 | The simulator's sequences | A dependency without an executor had `writes_on_success`, and no client reports it. Its dependents now wait for that report | Such a dependency has none. They were never applied, so no check and no random draw changes |
+| `growing_guard_forgets_no_commit_spend_or_refusal_of_a_long_offline_period` | It counted one fingerprint for each refusal, which now has two (K23) | The exact count with both |

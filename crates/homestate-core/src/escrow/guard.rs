@@ -96,19 +96,24 @@ impl GuardState {
         let mut excess_counts =
             [self.count_limited_entries(), self.count_refusals()].map(|count| count.saturating_sub(retained_count));
         self.commits.retain(|fingerprint| {
-            let excess_count = &mut excess_counts[usize::from(fingerprint.get_refusal_reason().is_some())];
-            // A request tag precedes its commit, and goes with it.
-            let dropped_count = usize::from(!fingerprint.is_request_tag());
+            let excess_count = &mut excess_counts
+                [usize::from(fingerprint.get_refusal_reason().is_some() || fingerprint.is_refusal_content())];
+            // A tag precedes its commit or refusal, and goes with it.
+            let dropped_count = usize::from(!fingerprint.is_tag());
             std::mem::replace(excess_count, excess_count.saturating_sub(dropped_count)) == 0
         });
     }
 
-    /// Drops the oldest request tags while the guard has more entries than `capacity`.
+    /// Drops the oldest tags while the guard has more entries than `capacity`.
     pub fn drop_excess_tags(&mut self, capacity: GuardCapacity) {
+        // These must not displace a request tag or a spend.
+        if self.commits.len() > capacity.commit_count {
+            self.commits.retain(|entry| !entry.is_refusal_content());
+        }
         let mut excess_count = self.commits.len().saturating_sub(capacity.entry_count);
         if excess_count > 0 {
             self.commits.retain(|entry| {
-                let is_dropped = excess_count > 0 && entry.is_request_tag();
+                let is_dropped = excess_count > 0 && entry.is_tag();
                 excess_count -= usize::from(is_dropped);
                 !is_dropped
             });
@@ -117,7 +122,7 @@ impl GuardState {
 
     /// Returns the number of entries that count against [`MAX_GUARDED_COMMITS`].
     pub fn count_limited_entries(&self) -> usize {
-        self.commits.iter().filter(|entry| entry.get_refusal_reason().is_none() && !entry.is_request_tag()).count()
+        self.commits.iter().filter(|entry| entry.get_refusal_reason().is_none() && !entry.is_tag()).count()
     }
 
     pub fn count_refusals(&self) -> usize {
@@ -141,7 +146,7 @@ mod tests {
             (state.commits.len(), state.count_limited_entries()),
             (GuardState::MAX_ENTRY_COUNT, MAX_GUARDED_COMMITS)
         );
-        assert!(!state.commits[0].is_request_tag() && state.commits[GuardState::MAX_ENTRY_COUNT - 2].is_request_tag());
+        assert!(!state.commits[0].is_tag() && state.commits[GuardState::MAX_ENTRY_COUNT - 2].is_tag());
         state.drop_confirmed_commits(0);
         assert_eq!(
             (state.commits.len(), state.count_limited_entries()),

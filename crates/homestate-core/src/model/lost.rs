@@ -30,6 +30,10 @@ const HOLDER_TAG: [u8; 4] = *b"\xffH\xfe\0";
 const ATTACHMENT_TAG: [u8; 4] = *b"\xffS\xfe\xfd";
 /// Takes the place of the content hash in the fingerprint of a [`crate::scope::RequestTag`].
 const REQUEST_TAG_MARKER: [u8; 4] = *b"\xffT\xfe\xfc";
+/// Takes the place of the content hash in the entry that extends the content hash of a refusal.
+const REFUSAL_CONTENT_TAG: [u8; 4] = *b"\xffC\xfe\xfb";
+/// In that entry, the bytes of `request_hash` after these are from the content hash.
+const REFUSAL_CONTENT_ID_BYTES: usize = 4;
 /// These follow the request id in the hash of an entry that is no commit. No request id has a NUL.
 const CANCELLATION_SUFFIX: &str = "\0";
 const CANCELLATION_REQUEST_SUFFIX: &str = "\0cancel";
@@ -106,8 +110,21 @@ impl Fingerprint {
         Self { request_hash, content_hash: REQUEST_TAG_MARKER }
     }
 
-    pub(crate) fn is_request_tag(&self) -> bool {
-        self.content_hash == REQUEST_TAG_MARKER
+    /// Reports whether it only accompanies the next entry, as a request tag or [`Self::for_refusal_content`] does.
+    pub(crate) fn is_tag(&self) -> bool {
+        self.content_hash == REQUEST_TAG_MARKER || self.is_refusal_content()
+    }
+
+    /// Accompanies a refusal, whose fingerprint has room for only two bytes of the content hash. It has the next four.
+    pub fn for_refusal_content(submission: &Submission) -> Self {
+        let mut request_hash = hash_refusal(&submission.request_id);
+        let content = &submission.content_hash[8 - REFUSAL_ID_BYTES..];
+        request_hash[REFUSAL_CONTENT_ID_BYTES..].copy_from_slice(&content[..8 - REFUSAL_CONTENT_ID_BYTES]);
+        Self { request_hash, content_hash: REFUSAL_CONTENT_TAG }
+    }
+
+    pub(crate) fn is_refusal_content(&self) -> bool {
+        self.content_hash == REFUSAL_CONTENT_TAG
     }
 
     /// `data` has up to 8 bytes.
@@ -151,18 +168,25 @@ impl Fingerprint {
         guarded: impl IntoIterator<Item = &'a Self>,
     ) -> Result<Option<Reason>> {
         let request_id = &submission.request_id;
-        let (cancellation, mut has_other_cancellation) = (Self::for_cancellation(submission), false);
+        let (cancellation, content) = (Self::for_cancellation(submission), Self::for_refusal_content(submission));
         let is_other_cancellation =
             |known: &Self| known.request_hash == cancellation.request_hash && *known != cancellation;
-        let guarded = guarded.into_iter().inspect(|known| has_other_cancellation |= is_other_cancellation(known));
-        let mut fingerprint = Self::find_guarded_refusal(guarded, request_id);
-        if fingerprint.is_none() && view.may_have_items(LOST_PREFIX)? {
-            let key = build_key(device, hash_refusal(request_id));
-            for item in view.list_items(&key[..key.len() - 2 * (8 - REFUSAL_ID_BYTES)], None, usize::MAX)? {
-                let stored: Option<Self> = system::decode_item(&item, |left, _| left)?;
-                fingerprint = fingerprint.or(Self::find_guarded_refusal(&stored, request_id));
+        let (mut candidates, mut has_other_cancellation) = (Vec::new(), false);
+        for known in guarded {
+            has_other_cancellation |= is_other_cancellation(known);
+            if known.request_hash[..REFUSAL_CONTENT_ID_BYTES] == content.request_hash[..REFUSAL_CONTENT_ID_BYTES] {
+                candidates.push(*known);
             }
         }
+        if view.may_have_items(LOST_PREFIX)? {
+            let key = build_key(device, content.request_hash);
+            for item in view.list_items(&key[..key.len() - 2 * (8 - REFUSAL_CONTENT_ID_BYTES)], None, usize::MAX)? {
+                candidates.extend(system::decode_item::<Self>(&item, |left, _| left)?);
+            }
+        }
+        let fingerprint = Self::find_guarded_refusal(&candidates, request_id);
+        // A refusal of a release before 0.5.0 has no such entry.
+        let has_other_content = candidates.iter().any(Self::is_refusal_content) && !candidates.contains(&content);
         if view.may_have_items(LOST_PREFIX)? {
             let stored = system::read_first_value(view, &build_key(device, cancellation.request_hash))?;
             has_other_cancellation |= stored.as_ref().is_some_and(is_other_cancellation);
@@ -171,7 +195,7 @@ impl Fingerprint {
             return Err(ActionId::new(request_id, device).build_content_error());
         }
         match fingerprint.and_then(|fingerprint| fingerprint.get_refusal_reason()) {
-            Some(reason) if fingerprint != Some(Self::for_refusal(submission, reason)) => {
+            Some(reason) if has_other_content || fingerprint != Some(Self::for_refusal(submission, reason)) => {
                 Err(ActionId::new(request_id, device).build_content_error())
             }
             reason => Ok(reason),
@@ -248,7 +272,7 @@ pub(crate) fn list_possible_commits<'a>(
     let mut commits = Vec::new();
     for &entry in guarded {
         let may_be_commit =
-            !others.contains(&entry.request_hash) && entry.get_refusal_reason().is_none() && !entry.is_request_tag();
+            !others.contains(&entry.request_hash) && entry.get_refusal_reason().is_none() && !entry.is_tag();
         commits.extend((may_be_commit && has_lost_fingerprint(view, device, entry)?).then_some(entry));
     }
     Ok(commits)

@@ -420,6 +420,12 @@ impl Holder {
         self.guarded.commits.push_back(fingerprint);
     }
 
+    /// As [`Self::add_commit`], for the device's refusal of `submission`.
+    pub fn add_refusal(&mut self, submission: &Submission, reason: contract::Reason) {
+        self.guarded.commits.push_back(Fingerprint::for_refusal_content(submission));
+        self.add_commit(Fingerprint::for_refusal(submission, reason));
+    }
+
     /// Call it directly before the commit of the stored `id` is added to the guard.
     pub fn add_request_tag(&mut self, transaction: &mut StoreTransaction<'_>, id: &ActionId) -> Result<()> {
         self.guarded.commits.extend(homestate_core::scope::RequestTag::find_fingerprint(transaction, id)?);

@@ -328,17 +328,17 @@ pub(super) fn set_hold_cause(step: &mut Step<'_, '_>, entry: &mut Entry, cause: 
 }
 
 fn refuse_unsent_entry(step: &mut Step<'_, '_>, entry: &Entry, cause: Cause) -> Result<bool> {
-    let fingerprint = match cause.reason {
-        Reason::Unavailable => Some(Fingerprint::for_refusal(&entry.submission, cause.reason)),
-        // The guard has the cancellation that refuses its group again.
-        Reason::GroupFailed => None,
-        _ => Some(Fingerprint::for_cancellation(&entry.submission)),
-    };
+    let reason = cause.reason;
     let times_ms = [entry.progress.submitted_at.wall_ms, step.now.wall_ms];
     contract::record_locally(step.transaction, step.principal, &entry.submission, Decision::Refused(cause), times_ms)?;
     step.holder.drop_confirmed_commits(step.transaction)?;
     // A backup may still hold the entry, and would send it.
-    fingerprint.into_iter().for_each(|fingerprint| step.holder.add_commit(fingerprint));
+    match reason {
+        Reason::Unavailable => step.holder.add_refusal(&entry.submission, reason),
+        // The guard has the cancellation that refuses its group again.
+        Reason::GroupFailed => {}
+        _ => step.holder.add_commit(Fingerprint::for_cancellation(&entry.submission)),
+    }
     step.holder.record_revertible_change(step.transaction)?;
     step.publish_status(entry).map(|_| true)
 }

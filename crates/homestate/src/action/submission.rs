@@ -265,7 +265,7 @@ impl Store {
             LocalDecision::Refuse(cause) => {
                 check_refusal(step, action, &cause)?;
                 if !step.is_removed()? {
-                    step.holder.add_commit(Fingerprint::for_refusal(&submission, cause.reason));
+                    step.holder.add_refusal(&submission, cause.reason);
                     step.holder.record_revertible_change(step.transaction)?;
                 }
                 keep_payload(step, &submission)?;

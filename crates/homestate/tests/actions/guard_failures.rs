@@ -340,3 +340,28 @@ fn overdue_action_is_cancelled_if_the_guard_has_no_room_for_its_refusal() {
     world.sync(WATCH);
     assert_refused(&world.get_status(WATCH, "taxi"), Reason::Cancelled);
 }
+
+#[test]
+fn other_content_is_not_taken_for_a_lost_refusal_whose_fingerprint_it_shares() {
+    let build_action =
+        |index: u32| Action { payload: Some(index.to_string().parse().unwrap()), ..build_immediate_booking("trip") };
+    let (mut log, mut indexes) = (homestate_core::memory_log::MemoryLog::default(), std::collections::HashMap::new());
+    let find_collision = |index: u32| {
+        let submission = build_action(index).prepare(&mut log, get_device_id(WATCH)).unwrap();
+        let fingerprint = homestate_core::contract::Fingerprint::for_refusal(&submission, Reason::Unavailable);
+        Some((indexes.insert(fingerprint, index)?, index))
+    };
+    let (original, other) = (0..).find_map(find_collision).unwrap();
+    for syncs_first in [false, true] {
+        let mut world = World::create();
+        let backup = world.take_backup(WATCH);
+        assert_refused(&world.submit(WATCH, build_action(original)), Reason::Unavailable);
+        world.reopen_device(WATCH, Some(&backup));
+        if syncs_first {
+            world.sync(WATCH);
+        }
+        let error = world.get_store(WATCH).submit_action(build_action(other)).unwrap_err();
+        assert!(error.to_string().contains("other content"), "{error}");
+        assert_refused(&world.submit(WATCH, build_action(original)), Reason::Unavailable);
+    }
+}

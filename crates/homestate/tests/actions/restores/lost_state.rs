@@ -169,7 +169,8 @@ fn growing_guard_forgets_no_commit_spend_or_refusal_of_a_long_offline_period() {
     world.get_store(WATCH).report_outcome("0", Outcome::Failed.into()).unwrap();
     (0..2).for_each(|_| world.sync(WATCH));
     assert_eq!(world.get_budget().spent, 10 * (PURCHASE_COUNT as u64 - 1));
-    assert_eq!(world.log.list_items("\0lost/", None, usize::MAX).unwrap().len(), action_count);
+    let item_count = action_count + count_state(ActionState::Refused);
+    assert_eq!(world.log.list_items("\0lost/", None, usize::MAX).unwrap().len(), item_count);
 }
 
 #[test]

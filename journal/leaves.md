@@ -99,7 +99,7 @@ were applied to 1a6e2cde: it still fails with b836d053 alone, and passes with 34
   a missing horizon gives wrong answers. Other devices' reported writes and lost reports held values, and are now excluded.
 - A leaf whose index is damaged lists no superseded versions. A value that it overwrote twice then
   [returns as a conflict](bugs/k2-leaf-forgets-overwritten-actor.md).
-- A leaf does not save its lost summaries again. That needs a backup older than 90 days, and no full replica with the record.
+- A leaf's lost summaries [return only as lost commits](bugs/k6-leaf-loses-name-and-summaries.md).
 - A hold cannot await a leaf whose enrollment is lost, unless another store knows of it or it connects during the hold.
 - The server's CPU is still not profiled. The code agrees with the suspicion: in a household with a leaf, each full replica's
   download waits for the archive, and any wait makes the flush urgent. Without that, a `sync` would take up to 1 s longer.

@@ -235,7 +235,9 @@ fn seeds_with_a_gap_and_an_override_pass() {
     let listed = Options { kinds, ..Options::default() };
     let add_kinds = vec![Leaves, Erasure, ArchiveGap, RestoreCycle, DeviceDamage];
     let drawn = Options { all_features: true, add_kinds, ..Options::default() };
-    for (seeds, options) in [(&[4600000374, 4600000377][..], listed), (&[2700002168, 2700002453], drawn)] {
+    for (seeds, options) in
+        [(&[4600000374, 4600000377][..], listed), (&[2700002077, 2700002168, 2700002399, 2700002453], drawn)]
+    {
         seeds.iter().for_each(|&seed| assert_eq!(run_seeds(seed, 1, 1, &options).failures, [].into()));
     }
 }

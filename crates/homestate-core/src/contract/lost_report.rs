@@ -9,7 +9,10 @@ use super::{
 };
 use crate::{
     DeviceId, Error, Principal, Result,
-    model::lost_report::{LOST_REPORT_PREFIX, find_reports, is_submitter_removed, list_reported_ids},
+    model::{
+        lost_report::{LOST_REPORT_PREFIX, find_reports, is_submitter_removed, list_reported_ids},
+        summary::{ActionHash, find_summarized_commits},
+    },
     request::Context,
     restore, system,
     view::{ItemView, Transaction},
@@ -52,6 +55,17 @@ pub(super) fn build_refusal(
     // Only a report can tell what became of it, as of a device's effect.
     let (executor, outcome) = (Executor::Device, Some(Outcome::Unknown));
     Ok(Transition::Commit(Commit { class, executor, outcome, charge, is_cancel_requested, ..Commit::default() }.into()))
+}
+
+/// Returns the fingerprints of the commits of `device` that have a summary. It reads every summary.
+pub fn list_summarized_commits(view: &mut dyn ItemView, device: DeviceId) -> Result<Vec<Fingerprint>> {
+    let commits = find_summarized_commits(view, |_| true)?.into_iter().filter(|(action, _)| action.device == device);
+    let build_fingerprint = |(action, record): (ActionHash, ActionRecord)| {
+        let mut fingerprint = Fingerprint::from_hash("", &record.content_hash);
+        fingerprint.request_hash = action.request_hash;
+        fingerprint
+    };
+    Ok(commits.map(build_fingerprint).collect())
 }
 
 pub fn get_lost_commit_status(view: &mut dyn ItemView, id: &ActionId, kind: &str) -> Result<ActionStatus> {

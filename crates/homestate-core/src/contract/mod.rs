@@ -58,7 +58,7 @@ pub use self::{
         record_locally,
     },
     log_gap::record_log_gap,
-    lost_report::{get_lost_commit_status, merge_lost_reports, report_lost_commit},
+    lost_report::{get_lost_commit_status, list_summarized_commits, merge_lost_reports, report_lost_commit},
     lost_spend::GuardedSpends,
     outbox::{OUTBOX_KEY, count_free_outbox_slots, get_outbox},
     outcome::{PreparedReport, record_not_run, record_outcome, report_outcome},

@@ -1,7 +1,7 @@
 //! Compares each action's audit with what was submitted, and checks the order of the listing.
 
 use anyhow::{Result, ensure};
-use homestate::action::{ActionAudit, ActionState, ContestedCause, Reason};
+use homestate::action::{ActionAudit, ActionState, ActionStatus, ContestedCause, Reason};
 
 use super::{cloud::Cloud, family::APPROVAL_KIND, household::Household};
 use crate::fleet::household::parse_action_id;
@@ -11,6 +11,19 @@ impl Household {
         let store = &self.devices[0].store;
         let statuses = store.list_actions()?;
         ensure!(statuses.is_sorted_by_key(|status| std::cmp::Reverse(status.submitted_at_ms)), "{statuses:?}");
+        for device in self.devices.iter().filter(|device| !device.store.is_leaf()) {
+            for other in device.store.list_actions()?.iter().filter(|other| other.scope.is_none()) {
+                let is_same =
+                    |status: &&ActionStatus| (status.device, &status.request_id) == (other.device, &other.request_id);
+                let status = statuses.iter().find(is_same);
+                ensure!(
+                    status
+                        .is_none_or(|status| (status.contested, status.contested_cause)
+                            == (other.contested, other.contested_cause)),
+                    "two stores disagree on whether a commit is contested: {status:?} and {other:?}"
+                );
+            }
+        }
         // A summary, a lost verdict or a lost watch leaves less than the submission had.
         let is_complete =
             !cloud.was_restored() && !self.has_lost_device_data() && !self.kinds.contains(super::Kind::Summaries);

@@ -131,6 +131,8 @@ pub struct FormerWrites {
     writes: Vec<FormerWrite>,
     /// The leaf's actions whose records followed the fork, except the held ones that it sends again.
     decisions: Vec<(ActionId, ActionRecord)>,
+    /// Its commits that only a summary shows. Only [`Self::take`] reads them.
+    summarized_commits: Vec<contract::Fingerprint>,
     positioned: VersionVector,
     /// Also has the pending writes.
     seen: VersionVector,
@@ -204,6 +206,7 @@ impl FormerWrites {
         seen.extend(transaction.state.unpositioned.iter());
         Ok(Self {
             rewind,
+            summarized_commits: Vec::new(),
             received_writes,
             writes,
             decisions,
@@ -217,7 +220,9 @@ impl FormerWrites {
 
     /// Removes the pending writes and the actor table, which belong to the log that the cloud lost after `fork`.
     pub(super) fn take(transaction: &mut StoreTransaction<'_>, state: &LeafState, fork: Position) -> Result<Self> {
-        let former = Self::read(transaction, state, fork)?;
+        let device = transaction.store.get_principal().device;
+        let summarized_commits = contract::list_summarized_commits(transaction, device)?;
+        let former = Self { summarized_commits, ..Self::read(transaction, state, fork)? };
         rewrite_index(transaction, |row| row.entries.clear())?;
         transaction.connection.execute_batch("DELETE FROM pending; DELETE FROM actors")?;
         let store_state = &mut transaction.state;
@@ -288,6 +293,12 @@ impl FormerWrites {
                 system::write_value(transaction, &id.build_key(ACTION_PREFIX), &merged)?;
                 transaction.end_local_transaction()?;
             }
+        }
+        // Only the authority writes summaries, so a lost one returns as the record of a lost commit.
+        if !self.summarized_commits.is_empty() {
+            let device = transaction.store.get_principal().device;
+            contract::record_lost_commits(transaction, device, &self.summarized_commits)?;
+            transaction.end_local_transaction()?;
         }
         // A repair records the rewind of the damaged log.
         if transaction.state.is_repairing { Ok(()) } else { save_rewind(transaction, &self.rewind) }

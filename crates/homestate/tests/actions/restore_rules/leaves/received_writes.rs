@@ -500,3 +500,48 @@ fn leaf_retires_an_overwritten_value_whose_actor_its_table_has_dropped() {
     run_sessions(&mut world, &[WATCH, WATCH]);
     assert_eq!(read_values(&world, WATCH, "rule/seat"), ["aisle"]);
 }
+
+#[test]
+fn action_whose_summary_only_a_leaf_has_does_not_run_again() {
+    let mut world = create_unheld_world();
+    let backup = world.log.clone();
+    let action = Action { executor: Executor::Device, ..Action::new("trip", "book") };
+    assert_committed(&world.submit_and_sync(WATCH, action.clone()));
+    // These take the commit's entry in the guard.
+    world.connect(WATCH);
+    (0..600).for_each(|index| assert_committed(&world.submit(WATCH, Action::new(index.to_string(), "timer"))));
+    world.disconnect(WATCH);
+    world.sync_all();
+    crate::summaries::summarize_records(&mut world);
+    (0..2).for_each(|_| world.sync(WATCH));
+    restore_backup(&mut world, backup);
+    world.send_as_operator(OVERRIDE).unwrap();
+    run_sessions(&mut world, &[WATCH, WATCH]);
+    assert_committed(&world.submit_and_sync(WATCH, action));
+    assert_eq!(world.effects.len(), 1);
+}
+
+/// Known issue, rank 2: After a restore without a complete archive and an override, an overwritten value that a leaf wrote and
+/// then unsubscribed from can return as a conflict.
+#[test]
+#[should_panic(expected = "the overwritten value has returned")]
+fn known_issue_copy_of_a_dropped_write_outlasts_the_report_of_its_overwrite() {
+    let mut world = create_unheld_world();
+    world.get_store(WATCH).subscribe_prefix("note/").unwrap();
+    world.sync_all();
+    let backup = world.log.clone();
+    put(&world, WATCH, "note/a", "dropped");
+    [WATCH, LAPTOP, PHONE].into_iter().for_each(|index| world.sync(index));
+    world.get_store(WATCH).unsubscribe_prefix("note/").unwrap();
+    put(&world, WATCH, "rule/seat", "aisle");
+    world.sync(WATCH);
+    for value in ["second", "third"] {
+        put(&world, PHONE, "note/a", value);
+        world.sync(PHONE);
+    }
+    world.get_store(PHONE).compact().unwrap();
+    restore_backup(&mut world, backup);
+    world.send_as_operator(OVERRIDE).unwrap();
+    run_sessions(&mut world, &[WATCH, WATCH, LAPTOP, PHONE, LAPTOP]);
+    assert_eq!(read_values(&world, LAPTOP, "note/a"), ["third"], "the overwritten value has returned");
+}

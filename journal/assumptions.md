@@ -14,7 +14,7 @@ Read against `object_store` 0.14.3 and copies of S3's list of error codes.
 | A 400 for `If-Match` means that the store lacks it | **Wrong.** S3 also answers 400 with `RequestTimeout`, so one stalled upload ended the conditional writes of a stream's length. The refusal must now repeat, and the plain write succeed |
 | Listings are ordered and support an offset | Not relied on. Results go into a sorted map, and the library filters for directory buckets, which lack `start-after` |
 | A listing shows every completed write | Relied on by the register. The docs did not say so, and now do |
-| A delete removes the bytes | **Not in a versioned bucket,** where pruned backups and erased values would stay. The docs now require no versioning. Nothing checks it |
+| A delete removes the bytes | **Not in a versioned bucket,** where pruned backups and erased values would stay. The docs now require no versioning. [A new location is probed](bugs/k35-versioned-bucket.md) |
 
 ## SQLite's WAL
 

@@ -27,7 +27,12 @@ type Ownership = (u64, Option<ClusterId>);
 impl Repository {
     /// Fails if another cluster owns the location. An unused location becomes the property of `cluster`.
     pub async fn acquire_ownership(&self, cluster: ClusterId) -> Result<()> {
-        self.take_ownership(cluster, self.check_ownership(cluster).await?).await
+        let ownership = self.check_ownership(cluster).await?;
+        // A location that is in use must keep working, and stay available to a restore.
+        if ownership == (0, None) {
+            self.probe_versioning(&locate_pings().build_name([rand::random()])).await?;
+        }
+        self.take_ownership(cluster, ownership).await
     }
 
     /// As [`Self::acquire_ownership`], for a location that is in use. It never initializes an empty mount point.

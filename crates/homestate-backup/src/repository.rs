@@ -6,8 +6,8 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use homestate_storage::{StorageError, decode_document, decode_versioned_document, encode_versioned_document};
 use object_store::{
-    BackoffConfig, ClientConfigKey, ClientOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutResult,
-    RetryConfig,
+    BackoffConfig, ClientConfigKey, ClientOptions, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode,
+    PutResult, RetryConfig,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
     local::LocalFileSystem,
     path::Path,
@@ -274,6 +274,22 @@ impl Repository {
             Err(object_store::Error::AlreadyExists { .. }) if self.has_object(name).await? => Ok(false),
             result => Ok(result.map(|_| true)?),
         }
+    }
+
+    /// Fails if the store still serves the unused object `name` after its deletion. Some stores without versioning also return
+    /// a version id, so that alone proves nothing.
+    pub(crate) async fn probe_versioning(&self, name: &str) -> Result<()> {
+        if self.is_directory() {
+            return Ok(());
+        }
+        let version = self.put_bytes(name, encode_object(&()), PutMode::Overwrite).await?.version;
+        self.delete_objects(vec![name.to_owned()]).await?;
+        let options = GetOptions { head: true, version, ..GetOptions::default() };
+        if options.version.is_none() || self.store.get_opts(&Path::from(name), options).await.is_err() {
+            return Ok(());
+        }
+        let cause = "the bucket has versioning, which would keep pruned backups and erased values".to_owned();
+        Err(BackupError::InvalidLocation { location: self.name.to_string(), cause })
     }
 
     /// As [`Self::create_object`], but also true if an earlier attempt, whose reply was lost, wrote the same bytes.

@@ -29,6 +29,8 @@ struct Store {
     /// Only the next such request gets that answer.
     is_if_match_status_transient: bool,
     ignores_if_none_match: bool,
+    /// With any value a `PUT` returns a version id. With `true` that version stays readable.
+    keeps_versions: Option<bool>,
     /// The time that each `PUT` takes.
     write_delay: Duration,
 }
@@ -44,6 +46,10 @@ impl Store {
             let key = body.split_once("<Key>").unwrap().1.split_once("</Key>").unwrap().0;
             self.objects.remove(&format!("/bucket/{key}"));
             return format!("<DeleteResult><Deleted><Key>{key}</Key></Deleted></DeleteResult>").into_response();
+        }
+        if uri.query().is_some_and(|query| query.contains("versionId")) {
+            let status = if self.keeps_versions == Some(true) { StatusCode::OK } else { StatusCode::NOT_FOUND };
+            return (status, [("etag", "\"0\"")], "kept").into_response();
         }
         if uri.query().is_some() {
             return "<ListBucketResult></ListBucketResult>".into_response();
@@ -64,7 +70,10 @@ impl Store {
             return StatusCode::PRECONDITION_FAILED.into_response();
         }
         self.objects.insert(uri.path().to_owned(), body.clone());
-        [("etag", compute_tag(&body))].into_response()
+        match self.keeps_versions {
+            Some(_) => [("etag", compute_tag(&body)), ("x-amz-version-id", "1".to_owned())].into_response(),
+            None => [("etag", compute_tag(&body))].into_response(),
+        }
     }
 
     fn get_length_object(&self) -> Bytes {
@@ -237,5 +246,20 @@ async fn a_store_without_conditional_writes_never_has_an_owner_record() {
     tokio::select! {
         result = repository.acquire_ownership(7) => assert!(matches!(result, Err(BackupError::InvalidLocation { .. }))),
         () = check_objects => unreachable!(),
+    }
+}
+
+#[tokio::test]
+async fn a_new_location_is_refused_only_if_it_keeps_deleted_objects() {
+    for keeps_versions in [None, Some(false), Some(true)] {
+        let (store, repository) = start_store(Store { keeps_versions, ..Store::default() }).await;
+        match repository.acquire_ownership(7).await {
+            Ok(()) => assert_ne!(keeps_versions, Some(true)),
+            Err(error) => {
+                assert!(keeps_versions == Some(true) && error.to_string().contains("versioning"), "{error}");
+                assert!(store.lock().unwrap().objects.is_empty());
+                repository.take_ownership(7, (0, None)).await.unwrap();
+            }
+        }
     }
 }

@@ -4,6 +4,7 @@
 //! `SCREENSHOT_DIRECTORY` set, it saves a screenshot at each width.
 
 mod browser;
+mod controls;
 mod family;
 mod statements;
 

@@ -58,10 +58,11 @@ function renderAllowanceForm(state, parents) {
   };
   // A budget cannot be deleted, and its spending stays in its parent's.
   const endAllowance = () => setBudget({ name: existing.name, limit: 0, escrow: 0, currency: existing.currency, period, member: "" });
+  const onKeyDown = ({ key, currentTarget }) => key === "Enter" && currentTarget.closest(".fields").querySelector("button").click();
   const fields = [
     createSelect(state, "Member", "allowanceMember", [["", "Select…"], ...members.map((name) => [name, name])]),
     createSelect(state, "Counts against", "allowanceParent", parents.map(({ name }) => [name, name])),
-    createField(state, `${parent.currency} per ${period}`, "allowanceAmount", { inputmode: "decimal" }),
+    createField(state, `${parent.currency} per ${period}`, "allowanceAmount", { inputmode: "decimal", onKeyDown }),
     createButton(state, existing ? "Change it" : "Set it", [member, parent.name], saveAllowance),
     existing && createButton(state, "End it", [member, parent.name], endAllowance),
     member && renderNote(`With an allowance, ${member} can spend only that, and nothing else of ${parent.name}.`),

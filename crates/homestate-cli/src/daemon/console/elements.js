@@ -32,6 +32,16 @@ export function createViewButton(state, label, changes) {
   return h("button", { onClick: () => state.updateView(changes) }, label);
 }
 
+/** As `createViewButton`. The new page is shown from its start. */
+export function createPageButton(state, label, changes) {
+  const onClick = ({ currentTarget }) => {
+    const section = currentTarget.closest("section");
+    state.updateView(changes);
+    if (section.getBoundingClientRect().top < 0) section.scrollIntoView();
+  };
+  return h("button", { onClick }, label);
+}
+
 /** A text field for `state.view[name]`. Each input also applies `changes`. */
 export function createField(state, label, name, attributes = {}, changes = {}) {
   const onInput = (event) => state.updateView({ ...changes, [name]: event.currentTarget.value });
@@ -56,9 +66,9 @@ export function renderPagedRows(state, name, rows, getKey, renderRow, emptyText,
   const pager = createElement(
     "div",
     "buttons",
-    index > 0 && createViewButton(state, "Previous", { [name]: index - 1 }),
+    index > 0 && createPageButton(state, "Previous", { [name]: index - 1 }),
     renderNote(`${start + 1} to ${end} of ${totalCount.toLocaleString()}`),
-    end < totalCount && createViewButton(state, "Next", { [name]: index + 1 }),
+    end < totalCount && createPageButton(state, "Next", { [name]: index + 1 }),
   );
   return [renderRows(rows.slice(start, end), getKey, renderRow, emptyText), totalCount > PAGE_ROW_COUNT && pager];
 }

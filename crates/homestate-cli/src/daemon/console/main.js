@@ -31,9 +31,14 @@ const sleep = (durationMs) => new Promise((resolve) => setTimeout(resolve, durat
 function renderState() {
   renderWithQueries(() => {
     const pageState = state && { ...state, approvals: approvals.entries, view, updateView, runClick, busySubjects, isOutdated: errors.refresh !== "" };
-    render(renderPage(pageState, [errors.click, errors.refresh].filter(Boolean).join("\n")), document.body);
+    render(renderPage(pageState, [errors.click, errors.refresh].filter(Boolean).join("\n"), errors.click && dismissError), document.body);
     guardButtons(document.body);
   });
+}
+
+function dismissError() {
+  errors.click = "";
+  renderState();
 }
 
 function updateView(changes) {

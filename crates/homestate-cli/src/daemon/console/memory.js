@@ -2,7 +2,7 @@
 
 import { callOperation } from "./api.js";
 import { renderVersions } from "./conflicts.js";
-import { createButton, createElement, createErasureButton, createField, createSelect, createViewButton, getItemId, renderKey, renderNote, renderRows } from "./elements.js";
+import { createButton, createElement, createErasureButton, createField, createPageButton, createSelect, createViewButton, getItemId, renderKey, renderNote, renderRows } from "./elements.js";
 import { formatAge, formatValue } from "./format.js";
 import { describeAuthor, findWriteRestriction, isDeviceRemoved } from "./household.js";
 import { h } from "./preact.js";
@@ -10,6 +10,7 @@ import { readQuery } from "./queries.js";
 
 const PAGE_ITEM_COUNT = 20;
 const SEARCH_HIT_COUNT = 50;
+const SHORT_VALUE_LENGTH = 2000;
 
 function renderScopeSelect(state, label) {
   const options = [["", "Everyone"], ...state.scopeNames.map((name) => [name, name])];
@@ -27,7 +28,7 @@ function renderEditor(state, draft) {
     const value = hasCrLf ? text.replace(/\r?\n/g, "\r\n") : text;
     const replaces = token ?? (await callOperation("get", { scope, key }).then(requireAbsence));
     await callOperation("put", { scope, key, value, replaces });
-    state.updateView({ draft: undefined });
+    state.updateView({ draft: undefined, savedKey: key });
   };
   return createElement(
     "article",
@@ -35,7 +36,7 @@ function renderEditor(state, draft) {
     token ? createElement("h3", "", ...renderKey(draft)) : h("label", null, "Key", h("input", { name: "key", value: key, onInput: updateDraft("key"), autocapitalize: "off" })),
     !token && (scope || state.scopeNames.length > 0) && renderScopeSelect(state, "Save in"),
     h("label", null, "Value", h("textarea", { value: text, rows: 4, onInput: updateDraft("text") })),
-    createElement("div", "buttons", createButton(state, "Save", token ?? scope ?? null, saveDraft), createViewButton(state, "Discard", { draft: undefined })),
+    createElement("div", "buttons", createButton(state, "Save", token ?? scope ?? null, saveDraft), createViewButton(state, "Discard", { draft: undefined, savedKey: undefined })),
   );
 }
 
@@ -51,7 +52,9 @@ function renderItem(state, item) {
   const restriction = findWriteRestriction(state, item);
   const draft = { scope, key, token, text: version.value, hasCrLf: /\r\n/.test(version.value) && !/(?<!\r)\n/.test(version.value) };
   const deleteItem = async () => confirm(`Delete ${key} on every device?`) && callOperation("delete", { scope, key, replaces: token });
+  const isShortened = version.value?.length > SHORT_VALUE_LENGTH && state.view.expandedId !== getItemId(item);
   const buttons = [
+    isShortened && createViewButton(state, "Show all", { expandedId: getItemId(item) }),
     !restriction && version.value !== undefined && !state.view.draft && createViewButton(state, "Edit", { draft }),
     !findWriteRestriction(state, item, true) && createButton(state, "Delete", version.version, deleteItem),
   ];
@@ -59,7 +62,7 @@ function renderItem(state, item) {
     "article",
     "",
     heading,
-    createElement("pre", "", formatValue(version, 2000)),
+    createElement("pre", "", formatValue(version, isShortened ? SHORT_VALUE_LENGTH : Infinity)),
     renderNote(`${describeAuthor(state, version.device)}, ${formatAge(version.timestamp_ms)}`),
     restriction && renderNote(restriction),
     createElement("div", "buttons", buttons),
@@ -92,6 +95,8 @@ function renderResults(state, scope) {
   const emptyText = state.scopeNames.length > 0 ? `Nothing matches in ${scope ? `scope ${scope}` : "the items for everyone"}. Each scope is searched by itself.` : "Nothing matches.";
   const isEdited = (item) => draft?.token && getItemId(item) === getItemId(draft);
   return [
+    // A saved item may no longer be among the results.
+    !draft && state.view.savedKey && renderNote(`Saved ${state.view.savedKey}.`),
     // The draft stays when its item leaves the results.
     draft && !items.some(isEdited) && renderEditor(state, draft),
     renderRows(items, getItemId, (item) => (isEdited(item) ? renderEditor(state, draft) : renderItem(state, item)), error ?? (response ? emptyText : "Loading…")),
@@ -99,8 +104,8 @@ function renderResults(state, scope) {
     createElement(
       "div",
       "buttons",
-      pages.length > 0 && createViewButton(state, "Previous", { memoryPages: pages.slice(0, -1) }),
-      response?.next_page && createViewButton(state, "Next", { memoryPages: [...pages, response.next_page] }),
+      pages.length > 0 && createPageButton(state, "Previous", { memoryPages: pages.slice(0, -1) }),
+      response?.next_page && createPageButton(state, "Next", { memoryPages: [...pages, response.next_page] }),
     ),
   ];
 }
@@ -123,7 +128,7 @@ function renderErasure(state, scope) {
 
 export function renderMemory(state) {
   const scope = state.scopeNames.find((name) => name === state.view.memoryScope);
-  const reset = { memoryPages: [] };
+  const reset = { memoryPages: [], savedKey: undefined };
   const isAdding = state.view.draft && !state.view.draft.token;
   return [
     createElement(

@@ -100,13 +100,13 @@ function renderTab(state, tab) {
   );
 }
 
-/** `state` is null until the first refresh. */
-export function renderPage(state, error) {
+/** `state` is null until the first refresh. `dismissError` is absent if the error describes the present state. */
+export function renderPage(state, error, dismissError) {
   const tab = Object.hasOwn(TAB_TITLES, location.hash) ? location.hash : "";
   const renderLink = ([hash, title]) => h("a", { href: hash || "#", "aria-current": hash === tab ? "page" : undefined }, title);
   return [
     h("header", null, h("h1", { id: "household" }, state?.status.household_name ?? "homestate"), h("p", { id: "connection", role: "status" }, state && renderConnection(state))),
-    h("p", { id: "error", role: "alert", hidden: !error }, error),
+    h("p", { id: "error", role: "alert", hidden: !error }, error, " ", dismissError && h("input", { type: "button", value: "Dismiss", onClick: dismissError })),
     state && [h("nav", null, Object.entries(TAB_TITLES).map(renderLink)), renderSubscription(state), renderTab(state, tab)],
   ];
 }

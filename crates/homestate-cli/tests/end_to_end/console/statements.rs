@@ -23,6 +23,10 @@ fn console_of_a_leaf_says_what_it_stores_and_shows_its_items() {
     browser.wait_for_text("items", "aisle");
     browser.click_element("//button[. = 'timer/']");
     browser.wait_for_text("items", "five minutes");
+    for (query, expected) in [("coffee", "Nothing matches"), ("tea", "five minutes")] {
+        browser.type_text("//input[@name = 'memoryQuery']", query);
+        browser.wait_for_text("items", expected);
+    }
 }
 
 #[test]
@@ -54,6 +58,8 @@ fn console_shows_all_that_an_approval_releases_and_the_real_charge() {
     browser.wait_for_text("action-history", "any effect may still have to run");
     laptop.call(&["action", "report", "chair", "--outcome=succeeded", "--charged=4000"]);
     browser.wait_for_text("action-history", "€40.00 charged, €90.00 declared");
+    laptop.call(&["action", "refund", "chair", "--refund-id=all", "--amount=4000"]);
+    browser.wait_for_text("action-history", "€0.00 charged, €90.00 declared");
     browser.click_element("//article[.//h3 = 'chair']//summary");
     browser.wait_for_text("action-history", "only on the device that submitted it");
 }
@@ -150,4 +156,36 @@ fn console_of_a_removed_device_promises_no_decision() {
     let browser = Browser::open_console(&phone);
     browser.wait_for_text("connection", "on this device");
     browser.wait_for_text("actions", "gets no decision");
+}
+
+#[test]
+#[ignore = "needs Chromium and chromedriver"]
+fn console_says_that_an_audit_omits_the_read_of_a_private_scope() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    let outsider = fixture.join_household(&fixture.household, "outsider", "member");
+    laptop.call(&["scope", "create", "gifts", "--member=gisela"]);
+    let token = laptop.call(&["get", "idea", "--scope=gifts"])["token"].take();
+    laptop.submit_action(&json!({ "request_id": "order", "kind": "order", "reads": [token] }), &[]).expect_json(0);
+    sync_devices(&[&laptop, &outsider]);
+    let _daemon = outsider.start_daemon(&["--offline"]);
+    let browser = Browser::open_console(&outsider);
+    browser.click_element("//a[. = 'History']");
+    browser.click_element("//article[.//h3 = 'order']//summary");
+    browser.wait_for_text("action-history", "Reads that are not shown");
+}
+
+#[test]
+#[ignore = "needs Chromium and chromedriver"]
+fn console_has_no_link_between_a_killed_daemon_and_the_next() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    let daemon = laptop.start_daemon(&["--offline"]);
+    // SAFETY: `kill` has no memory effects.
+    assert_eq!(unsafe { libc::kill(daemon.get_pid() as libc::pid_t, libc::SIGKILL) }, 0);
+    drop(daemon);
+    assert_eq!(laptop.run(&["console"]).exit_code, Some(1));
+    let _daemon = laptop.start_daemon(&["--offline"]);
+    wait_until("the command prints the link", || laptop.run(&["console"]).exit_code == Some(0));
+    Browser::open_console(&laptop).wait_for_text("conflicts", "No conflicts");
 }

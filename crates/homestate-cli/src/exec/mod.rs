@@ -7,6 +7,7 @@ use std::{
     io,
     path::{Path, PathBuf},
     process::Command,
+    sync::LazyLock,
     time::Duration,
 };
 
@@ -17,6 +18,7 @@ use homestate_api::{DefaultHandler, LocalBackend, StreamEffects};
 use homestate_core::contract::{Effect, Outcome};
 use tokio::{
     process::Child,
+    sync::Semaphore,
     time::{Instant, sleep, timeout},
 };
 
@@ -38,6 +40,13 @@ const DESCRIPTORS_PER_HANDLER: u64 = 8;
 const RESERVED_DESCRIPTORS: u64 = 32;
 const MIN_CONNECTIONS: u64 = 4;
 const SPAWN_RETRY_INTERVAL: Duration = Duration::from_millis(20);
+/// A spawn has about 12 descriptors open, so the concurrent ones take a tenth of the limit.
+const DESCRIPTOR_LIMIT_PER_SPAWN: u64 = 128;
+
+/// Without it, the handlers of simultaneous local commits would leave the store no descriptor while they start.
+static LOCAL_SPAWNS: LazyLock<Semaphore> = LazyLock::new(|| {
+    Semaphore::new((get_descriptor_limit() / DESCRIPTOR_LIMIT_PER_SPAWN).clamp(1, MAX_RUNNING_HANDLERS) as usize)
+});
 
 #[derive(Args, Clone)]
 pub struct ExecArgs {
@@ -107,6 +116,8 @@ impl EffectCommand {
         input_line.push(b'\n');
         loop {
             let spawn = async {
+                // `max_running` limits the gated effects, whose permits would expire in this queue.
+                let _permit = if is_local { LOCAL_SPAWNS.acquire().await.ok() } else { None };
                 let mut command = Command::new("/bin/sh");
                 command.arg("-c").arg(&self.command).env(HANDLER_VARIABLE, "1");
                 let acquire_lock = if has_lock_path { HandlerLock::acquire_existing } else { HandlerLock::acquire };

@@ -123,9 +123,10 @@ export class HttpTransport {
     const retryTimeoutMs = this.#options.retryTimeoutMs ?? 60_000;
     const idName = ID_PARAMETERS.get(name);
     const needsId = idName && retryTimeoutMs > 0 && !(parameters as Record<string, unknown>)[idName];
-    const isSafe = idName !== undefined || IDEMPOTENT_OPERATIONS.has(name) || readPaths.includes(`/v1/${name}`);
+    const isRead = readPaths.includes(`/v1/${name}`);
+    const isSafe = idName !== undefined || IDEMPOTENT_OPERATIONS.has(name) || isRead;
     const body = needsId ? { ...parameters, [idName]: crypto.randomUUID() } : parameters;
-    return this.post(`${base}/${name}`, body, isSafe ? undefined : 0);
+    return this.post(`${base}/${name}`, body, isSafe ? undefined : 0, undefined, !isRead);
   }
 
   /** `parameters` must be safe to repeat, unless `retryTimeoutMs` is 0. */
@@ -134,12 +135,14 @@ export class HttpTransport {
     parameters: object,
     retryTimeoutMs = this.#options.retryTimeoutMs ?? 60_000,
     signal?: AbortSignal,
+    isWrite = false,
   ): Promise<unknown> {
     const { timeout_s, wait_s, wait } = parameters as { timeout_s?: number; wait_s?: number; wait?: boolean };
     const defaultWaitS = wait || path.endsWith("/sync") ? 60 : 0;
     const timeoutMs =
       (this.#options.attemptTimeoutMs ?? 30_000) + 1000 * Math.max(0, timeout_s ?? wait_s ?? defaultWaitS);
     const body = encodeJson(parameters);
+    let mayHaveRun = false;
     return this.#retry(retryTimeoutMs, signal, async (baseUrl) => {
       const attempt = new Attempt(timeoutMs, signal);
       try {
@@ -148,9 +151,22 @@ export class HttpTransport {
           .text()
           .then(decodeJson)
           .catch((cause: unknown) => Promise.reject(buildUnavailableError(baseUrl + path, cause)));
+      } catch (error) {
+        mayHaveRun ||= isWrite && isUnavailable(error) && !isConnectionRefused(error);
+        throw error;
       } finally {
         attempt.finish();
       }
+    }).catch((cause: unknown) => {
+      // These codes state that nothing has changed, and precede the lookup of an earlier attempt.
+      const isRefused =
+        cause instanceof HomestateError && ["unauthenticated", "permission_denied"].includes(cause.code);
+      if (!(mayHaveRun && isRefused)) throw cause;
+      throw new HomestateError(
+        "unavailable",
+        `an attempt may have taken effect, and its retry failed: ${cause.message}`,
+        { cause },
+      );
     });
   }
 
@@ -232,6 +248,11 @@ export class HttpTransport {
       }
     }
   }
+}
+
+function isConnectionRefused(error: unknown): boolean {
+  const { code, cause } = (error ?? {}) as { code?: unknown; cause?: unknown };
+  return code === "ECONNREFUSED" || (cause !== undefined && isConnectionRefused(cause));
 }
 
 /** Aborts one request at a timeout, or with the caller's signal. */

@@ -162,3 +162,15 @@ test("a call with wait has the time that the server may take", async (context) =
   await household.call("erase", { prefix: "health/", wait: true });
   assert.ok(timers.mock.calls.some((call) => call.arguments[1]! > 60_000));
 });
+
+test("a write that may have run stays unavailable if its retry is not authenticated", async () => {
+  const codes = ["unavailable", "unauthenticated", "unavailable", "unauthenticated", "unauthenticated"];
+  const urls = await startServer((_, response) => {
+    const code = codes.shift();
+    response.writeHead(code === "unavailable" ? 503 : 401).end(JSON.stringify({ code, error: code }));
+  });
+  const household = new CloudClient({ urls, token: "expiring" }).openHousehold("home");
+  await assert.rejects(household.put("seat", "aisle"), { code: "unavailable" });
+  await assert.rejects(household.get("seat"), { code: "unauthenticated" });
+  await assert.rejects(household.put("seat", "aisle"), { code: "unauthenticated" });
+});

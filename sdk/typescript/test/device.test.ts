@@ -337,10 +337,12 @@ for (const hasDirectory of [true, false]) {
       throw new EffectFailed("sold out");
     });
     context.after(() => ((isReleased = true), worker.stop()));
-    await client.submitAction(buildBooking("trip"), { offline: true });
+    // The submission waits for the effect, so the daemon's stop ends it.
+    const submission = client.submitAction(buildBooking("trip")).catch(() => {});
     await waitUntil(() => isStarted);
     await stopProcess(daemon);
     await startDaemon(context, directory);
+    await submission;
     const reporter = await DaemonClient.connect(directory);
     const reportFailure = () => reporter.call("action/report", { request_id: "trip", report: { outcome: "failed" } });
     await assert.rejects(reportFailure(), { code: "conflict" });

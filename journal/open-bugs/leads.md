@@ -34,7 +34,6 @@ A change can shift a seed's schedule. The [journal](../simulator.md#the-first-se
 - The checker may report a copy that sends an offline action, if a peer had repaired its original without a loss. A history has no event for that repair.
 
 ## Missing tests
-- `commands_fail_while_the_daemon_is_stopped` got "Connection refused" in 1 of 29 runs, so its stopped daemon had ended during that command, which had still found its lock. The cause is unknown, and 1,500 further runs passed, 60 at a time. A model tester's daemon once ended by a SIGHUP from an unknown sender.
 - Not tried on the real programs: Kotlin and Swift under faults.
 - The testers' record checks lack RAF-5, RAF-8, BAK-2, BAK-8, STO-6, STO-7, CLI-11 and CLI-21 to CLI-23, and cover others only in part. ACT-17 was inconclusive: the stale effect did not run, but had no outcome after `sync --exec`.
 - The simulator's kind `policy` has no overrides, removals, damaged stores or overwrites.

@@ -70,10 +70,10 @@ impl GuardFile {
         let next_number = self.number.map_or(0, |number| number.saturating_add(1));
         let next_path = self.holder_directory.join(next_number.to_string());
         match self.number {
-            Some(number) => fs::rename(self.holder_directory.join(number.to_string()), next_path)?,
+            Some(number) => platform::rename_file(self.holder_directory.join(number.to_string()), next_path)?,
             None => {
                 create_holder_directory(&self.holder_directory)?;
-                fs::rename(self.holder_directory.with_extension(""), next_path)?;
+                platform::rename_file(self.holder_directory.with_extension(""), next_path)?;
                 sync_ancestors(&self.holder_directory)?;
             }
         }

@@ -91,7 +91,7 @@ fn is_damage(error: &rusqlite::Error) -> bool {
 fn create_marker(directory: &Path) -> io::Result<()> {
     let path = directory.join(MARKER_NAME);
     if let Err(error) = create_private_file(&path) {
-        std::fs::rename(directory.join(RESERVED_MARKER_NAME), path).map_err(|_| error)?;
+        platform::rename_file(directory.join(RESERVED_MARKER_NAME), path).map_err(|_| error)?;
     }
     platform::sync_directory(directory)
 }

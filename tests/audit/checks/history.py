@@ -1,5 +1,6 @@
 """One household's events, with the indexes and the fault intervals that the checks share."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterator
 from functools import cached_property
@@ -9,6 +10,9 @@ from ..scenario import CLOUD, PRIVATE_SCOPE, UNGATED_KINDS, get_scope
 from ..values import get_value_ids
 
 Violations = Iterator[str]
+
+# Bounds how far the time of a decision, which is the cluster's, may precede its commit by the recorder's clock.
+MAX_DECISION_TIME_ERROR_S = 1
 
 
 def has_one_epoch(event: Event) -> bool:
@@ -126,11 +130,53 @@ class History:
     def is_near_restore(self, start: float, end: float) -> bool:
         return any(start <= restore["end"] + 1 and end >= restore["start"] - 5 for restore in self.events["restore"])
 
+    @cached_property
+    def cloud_syncs(self) -> list[Event]:
+        """The complete syncs with the cloud, each between one store and one log."""
+        return [
+            sync
+            for sync in self.events["sync"]
+            if sync["is_complete"] and not sync["is_peer"]
+            if has_one_epoch(sync) and sync["cloud_epoch"] == sync["end_cloud_epoch"]
+        ]
+
+    @cached_property
+    def log_copies(self) -> list[Event]:
+        """The requests that have copied the cloud's log, as of their start, to where it is never lost.
+
+        The archive has it before the service's write is answered. A full replica has it after a sync.
+        """
+        writes = [write for write in self.events["write"] if write["replica"] == CLOUD and write["is_acknowledged"]]
+        syncs = [
+            sync
+            for sync in self.cloud_syncs
+            if sync["replica"] in self.finals and not self.finals[sync["replica"]]["is_leaf"]
+            if not self.find_loss_window(sync["replica"], sync["start"], math.inf)
+        ]
+        return writes + syncs
+
+    def is_log_retained(self, time: float) -> bool:
+        """Returns whether the cloud, the archive or an intact store has kept what the cloud had at `time`."""
+        windows = [w for w in self.loss_windows if w["replica"] == CLOUD and w["start"] <= time <= w["end"]]
+        loss_time = min((window["end"] for window in windows), default=None)
+        return loss_time is None or any(time < copy["start"] and copy["end"] < loss_time for copy in self.log_copies)
+
+    def has_retained_upload(self, event: Event) -> bool:
+        """Returns whether the store of `event` has uploaded its data to a log that is retained."""
+        return has_one_epoch(event) and any(
+            (sync["replica"], sync["epoch"]) == (event["replica"], event["epoch"])
+            and event["end"] < sync["start"]
+            and self.is_log_retained(sync["end"])
+            for sync in self.cloud_syncs
+        )
+
     def is_interval_waived(self, replica: str, start: float, end: float, fault: str | None = None) -> bool:
-        """An override waives the finality of what the cloud has lost, and `replica` too, by `fault` if it is given."""
+        """An override waives the finality of what has no copy left, also on `replica`, by `fault` if it is given."""
         is_overridden = any(override["time"] > end for override in self.events["override"])
         windows = self.find_loss_window(CLOUD, start, end), self.find_loss_window(replica, start, end, fault)
-        return is_overridden and all(windows)
+        if not (is_overridden and windows[0] and windows[1]):
+            return False
+        return not self.is_log_retained(min(end + MAX_DECISION_TIME_ERROR_S, windows[0]["end"]))
 
     def is_status_waived(self, replica: str, status: Json, fault: str | None = None) -> bool:
         """Returns whether the gate decided `status` at a time that is waived for its submitter `replica`."""
@@ -161,7 +207,7 @@ class History:
 
     def may_lose_write(self, event: Event, *faults: str) -> bool:
         """Returns whether one of `faults`, by default any, may have destroyed the only copy of `event`'s data."""
-        return any(
+        is_in_window = any(
             window["replica"] == event["replica"]
             and (window["fault"] in faults if faults else window["fault"] != "copy_store")
             and not window.get("is_correctable")
@@ -169,6 +215,7 @@ class History:
             and event["start"] <= window.get("stop_time", window["end"])
             for window in self.loss_windows
         )
+        return is_in_window and not self.has_retained_upload(event)
 
     def iterate_action_writes(self) -> Iterator[Event]:
         for request_id, submission in self.submissions.items():
@@ -212,10 +259,4 @@ class History:
     @cached_property
     def complete_syncs(self) -> defaultdict[str, list[Event]]:
         """By replica, the syncs with the cloud that completed while neither side lost data."""
-        syncs = [
-            sync
-            for sync in self.events["sync"]
-            if sync["is_complete"] and not sync["is_peer"] and not self.is_in_loss_window(sync)
-            if has_one_epoch(sync) and sync["cloud_epoch"] == sync["end_cloud_epoch"]
-        ]
-        return group_events(syncs, "replica")
+        return group_events([sync for sync in self.cloud_syncs if not self.is_in_loss_window(sync)], "replica")

@@ -48,15 +48,33 @@ class RefusalCauses:
         request_ids = submission["action"].get("depends_on", [])
         return any(name not in commits or actions[name]["outcome"] in VOID_OUTCOMES for name in request_ids)
 
+    def may_have_lost_commit(self, submission: Event, decision: Event) -> bool:
+        return bool(self.history.find_loss_window(submission["replica"], submission["start"], decision["end"]))
+
     def is_justified(self, request_id: str, submission: Event, decision: Event) -> bool:
         history, action, reason = self.history, submission["action"], decision["status"]["reason"]
-        start, end = submission.get("read_start") or submission["start"], decision["end"]
+        replica, start, end = (
+            submission["replica"],
+            submission.get("read_start") or submission["start"],
+            decision["end"],
+        )
         if reason == "policy" and "fresh_from device" in (decision["status"]["detail"] or ""):
             # The window is recorded just before the removal. No other fault justifies this refusal.
             window = history.find_loss_window(submission["fresh_replica"], 0, end, "remove_device")
             return bool(window and window["time"] < end)
-        if history.is_near_restore(start, end) or history.find_loss_window(submission["replica"], start, end):
+        if reason in ("cancelled", "policy") and history.find_loss_window(replica, start, end, "remove_device"):
             return True
+        if history.is_near_restore(start, end) or history.find_loss_window(replica, start, end):
+            # A loss makes a read stale, and leaves only a trace of a commit. The final state may lack another action.
+            causes_of_loss = {
+                "stale_read": submission.get("read_start"),
+                "conflict": submission.get("read_start"),
+                "duplicate": "idempotency_key" in action or self.may_have_lost_commit(submission, decision),
+                "dependency_failed": action.get("depends_on"),
+                "group_failed": submission.get("group_id"),
+            }
+            if causes_of_loss.get(reason):
+                return True
         if reason in ("stale_read", "conflict"):
             return self.has_changed_read(submission, decision)
         causes = {

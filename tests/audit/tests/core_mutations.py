@@ -31,6 +31,7 @@ def drop_concurrent_delete(history: History) -> None:
 
 def lose_writes_by_damage_silently(history: History) -> None:
     append_event(history, "loss_window", replica="device0", fault="damage_store", start=0, end=1e9)
+    history.events["sync"] = []
     history.events["read"] = [read for read in history.events["read"] if not read["key"].startswith("once/")]
     delete_final_keys(history, "once/")
 

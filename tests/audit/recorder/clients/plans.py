@@ -63,7 +63,7 @@ def request_decisions(client: Client, plan: list[Event]) -> bool:
 
 
 def advance_plan(client: Client) -> None:
-    """Resubmits the oldest unfinished plan, and reports each unknown outcome, for which later actions wait."""
+    """Resubmits the oldest unfinished plan, and reports each outcome for which later actions wait."""
     if not client.unfinished_plans:
         return
     plan = client.unfinished_plans.pop(0)
@@ -73,6 +73,10 @@ def advance_plan(client: Client) -> None:
         if status["outcome"] == "unknown":
             outcome = "failed" if get_mode_outcome(action["payload"]["mode"]) == "failed" else "succeeded"
             report_outcome(client, action["request_id"], {"outcome": outcome})
+        # Without an executor, only a report applies the `writes_on_success` that the dependents await.
+        has_dependents = step["purpose"] == "sequence" and step is not plan[-1]
+        if has_dependents and (status["state"], action["executor"], status["outcome"]) == ("committed", "none", None):
+            report_outcome(client, action["request_id"], {"outcome": "succeeded"})
         has_effect = status["state"] == "committed" and action["executor"] != "none"
         is_finished &= status["state"] != "held" and not (has_effect and status["outcome"] in (None, "unknown"))
     if not is_finished:

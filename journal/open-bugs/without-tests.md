@@ -5,10 +5,8 @@ says "seen". The README's known issues have those with a test.
 
 | Rank | Area | Bug |
 |---|---|---|
-| 2 | Recovery | Actions, `status`, searches and change feeds fail while a store's repair waits |
-| 2 | Recovery | Seen: seed 2700002453 with `--all-features --add-kinds leaves,erasure,archive-gap,restore-cycle,device-damage` fails with "no action has request_id". It is not traced, and may be a regression |
-| 2 | Recovery | A leaf's unsent puts in a scope that a restore has lost cannot be exported |
-| 2 | Actions | Seen: seeds 4137, 4225 and 4305 with `--all-features` refuse an action for a current read. They failed before the fixes of held actions too, and may have been fixed since |
+| 2 | Recovery | Actions fail while a store's repair waits |
+| 3 | Recovery | Seen: after gaps and overrides, two stores had one version with a different `read_position`. One kept that of the lost log, which the authority had lowered. No value differed. Seed 5600000142 with `--kinds restore-cycle,archive-gap,service,leaves,device-restore,combined-loss,override,scopes,erasure,removal` |
 | 3 | Limits | The actor table only grows, outside the quota ([limit](../limits/actor-table.md)). Groups that arrive during a restore hold, and watches of unrelated large read sets, have no bound |
 | 3 | Limits | Seen: four kinds of request take 12 to 18 times the CPU time at [ten times the size](../request-scaling.md) |
 | 3 | Restore | Seen: `restore --stalled-shards` takes 176 s for 1,000 shards |

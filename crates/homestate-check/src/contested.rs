@@ -4,7 +4,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::connectivity::NEVER;
 use crate::history::{ContestedCause, Operation, Replica, Selector, SyncDirection};
-use crate::household::{ActionRecord, GATE, Status};
+use crate::household::{ActionRecord, GATE, Status, find_next_sync};
 use crate::registers::Registers;
 use crate::report::{Category, Report};
 
@@ -64,6 +64,10 @@ fn find_concurrent_write(
         return None;
     }
     let commit_ns = household.transactions[record.transaction].start_ns;
+    let action = record.action.id;
+    let find_event = |operation| household.events.iter().find(|event| event.operation == operation);
+    let is_summarized = find_event(Operation::ActionSummarized { action }).is_some();
+    let watch_loss_ns = find_event(Operation::WatchLost { action }).map(|event| event.start_ns);
     record.reads.iter().map(|&read| &household.reads[read]).find_map(|read| {
         final_writes
             .iter()
@@ -76,17 +80,35 @@ fn find_concurrent_write(
                 && transaction.end_ns < commit_ns
                 && !household.is_same_device(transaction.client, submitter)
                 && read.find_item(key).is_none_or(|item| !item.writes.contains(&write))
-                && !may_follow_end_of_watch(registers, write, commit_ns)
+                && !(is_summarized && may_follow_end_of_watch(registers, write, commit_ns))
+                && watch_loss_ns.is_none_or(|loss_ns| is_flag_uploaded_before(registers, record, write, loss_ns))
                 // Such a value may return after the read has seen it replaced.
                 && !household.may_have_copy(key, NEVER)
-                && !household.losses.is_key_affected(key, GATE, NEVER)
+                && !registers.may_survive_loss(write, std::iter::empty(), GATE, NEVER)
                 && !household.repetitions.is_key_affected(key)
             })
             .min()
     })
 }
 
-/// A watch ends after a week, once any store of each device has synchronized. Returns true if the store of `write` had not
+/// Returns true if the submitter has downloaded `write` after its commit, and has then uploaded, before `time_ns`.
+/// No restore may have lost any of that.
+fn is_flag_uploaded_before(registers: &Registers, record: &ActionRecord, write: usize, time_ns: u64) -> bool {
+    let (household, submitter) = (registers.household, record.action.get_client());
+    let (transaction, commit) = (household.get_transaction(write), &household.transactions[record.transaction]);
+    let upload_ns = find_next_sync(household, transaction.client, SyncDirection::Download, transaction.end_ns)
+        .and_then(|sent_ns| find_next_sync(household, submitter, SyncDirection::Upload, sent_ns.max(commit.end_ns)))
+        .and_then(|received_ns| find_next_sync(household, submitter, SyncDirection::Download, received_ns));
+    upload_ns.is_some_and(|upload_ns| {
+        let is_lost = |&[backup_ns, restore_ns]: &[u64; 2]| backup_ns < upload_ns && transaction.start_ns < restore_ns;
+        upload_ns < time_ns && !household.lost_intervals_ns.iter().any(is_lost)
+    })
+}
+
+/// A watch ends after a week, once any store of each device has synchronized. A summary has no audit, whose reads would
+/// replace the watch.
+///
+/// Returns true if the store of `write` had not
 /// uploaded it by the start of a later period, for which the simulator skips a week, nor when another store of its device
 /// could first synchronize after the commit.
 fn may_follow_end_of_watch(registers: &Registers, write: usize, commit_ns: u64) -> bool {

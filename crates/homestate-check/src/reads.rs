@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use crate::clock::Clock;
 use crate::connectivity::NEVER;
 use crate::history::{Operation, Replica};
 use crate::household::Author;
@@ -11,7 +12,7 @@ use crate::report::{Category, Report};
 /// Checks that each read accounts for everything its replica must hold, and shows nothing that is
 /// superseded there.
 pub fn check_reads(registers: &Registers, report: &mut Report) {
-    let household = registers.household;
+    let (household, no_writes) = (registers.household, Clock::default());
     for (index, read) in household.reads.iter().enumerate() {
         let held = &registers.knowledge.read_clocks[index];
         let (category, time_ns) = match read.selector {
@@ -29,7 +30,7 @@ pub fn check_reads(registers: &Registers, report: &mut Report) {
             let item = items.next_if(|item| item.key == key);
             if let Some(write) = registers.find_missing(key, item, held, reader, time_ns) {
                 add_finding("neither shows nor supersedes the", write);
-            } else if let Some(item) = item.filter(|_| !household.losses.is_key_affected(key, reader, time_ns)) {
+            } else if let Some(item) = item {
                 let superseded = registers.find_superseded(key, held);
                 let is_superseded = |write: &&usize| {
                     superseded.contains(registers.get_dot(**write)) && !household.repetitions.is_waived(**write)
@@ -44,9 +45,15 @@ pub fn check_reads(registers: &Registers, report: &mut Report) {
                 };
                 let is_marker =
                     |write| household.may_purge && household.losses.may_replace_marker(write, time_ns, is_held);
-                if let Some(&write) = item.writes.iter().filter(|&&write| !is_marker(write)).find(is_superseded) {
+                // A restore and damage together can destroy every copy of a superseded write, and with it what that names.
+                let is_intact = |write: &usize| household.lost_intervals_ns.is_empty() || item.writes.contains(write);
+                let checked = item.writes.iter().filter(|&&write| {
+                    let intact_writes = registers.list_between(key, &no_writes, held).filter(is_intact);
+                    !registers.may_survive_loss(write, intact_writes, reader, time_ns)
+                });
+                if let Some(&write) = checked.clone().filter(|&&write| !is_marker(write)).find(is_superseded) {
                     add_finding("shows the superseded", write);
-                } else if let Some(&write) = item.writes.iter().find(is_repeated) {
+                } else if let Some(&write) = checked.clone().find(is_repeated) {
                     add_finding("shows two versions of the", write);
                 }
             }

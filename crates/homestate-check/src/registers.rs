@@ -198,6 +198,27 @@ impl<'a> Registers<'a> {
         self.merge_latest_bounds(key, held, |_| true).certain
     }
 
+    /// Returns true if a loss can leave `write` live for `reader` at `time_ns`, although it is superseded. It may have a second
+    /// version, or a write that names it may be absent. No write in `intact_writes` may name it in the latter case.
+    pub fn may_survive_loss(
+        &self,
+        write: usize,
+        mut intact_writes: impl Iterator<Item = usize>,
+        reader: Author,
+        time_ns: u64,
+    ) -> bool {
+        let (household, key) = (self.household, self.household.writes[write].key);
+        let affected = Vec::from_iter(household.losses.iter_affected_writes(key, reader, time_ns));
+        let may_supersede = |&other: &usize| {
+            self.superseded[other].as_ref().is_some_and(|bounds| bounds.possible.contains(self.get_dot(write)))
+        };
+        let names_write = |other: usize| {
+            let item = household.writes[other].read.and_then(|read| household.reads[read].find_item(key));
+            !affected.contains(&other) && item.is_some_and(|item| item.writes.contains(&write))
+        };
+        affected.contains(&write) || affected.iter().any(may_supersede) && !intact_writes.any(names_write)
+    }
+
     /// Returns true if an action in `held` certainly supersedes `write`, because that is of an earlier action.
     pub fn has_successor(&self, write: usize, held: &Clock) -> bool {
         self.successors.get(&write).into_iter().flatten().any(|&successor| held.contains(self.get_dot(successor)))

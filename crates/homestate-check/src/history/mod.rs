@@ -161,7 +161,7 @@ pub enum Operation {
     /// The leaf has dropped the keys under `prefix`, so it can no longer watch an earlier read of them.
     Unsubscribed { device: DeviceIndex, prefix: String },
     /// A restore without the archive's end has lost this write now, and no full replica holds it. It may be absent if it is
-    /// the cloud service's, or if its leaf has dropped it.
+    /// the cloud service's and no leaf returns it, or if its leaf has dropped it.
     WriteLost { key: String, value: Option<ValueHash>, version: Version },
     /// The `not_before` of `action` has not come before `end_ns`.
     NotBefore { action: ActionId },
@@ -192,6 +192,12 @@ pub enum Operation {
     /// As [`Operation::WriteLost`], but a full replica holds it. After an [`Operation::ReportWaived`] another replica may lack
     /// either kind of write until it has synchronized after a holder, and for good if every holder loses its data before its report.
     WriteAwaited { key: String, value: Option<ValueHash>, version: Version },
+    /// The leaf `device` has a write that the last gap has lost as a live version now, and is not damaged later.
+    LeafHoldsWrite { device: DeviceIndex, version: Version },
+    /// The final record of `action` is a summary.
+    ActionSummarized { action: ActionId },
+    /// The submitter of `action` lost its watch at `start_ns`, and then found only a summary, so it could not resume it.
+    WatchLost { action: ActionId },
 }
 
 /// Why a commit is contested.

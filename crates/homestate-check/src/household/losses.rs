@@ -33,8 +33,8 @@ pub struct Losses {
     absences: FxHashMap<usize, Vec<Absence>>,
     /// The writes that the repair may have saved again under new versions.
     rewritten: FxHashSet<usize>,
-    /// By key of a lost or rewritten write: the time of the first such damage.
-    damage_times_ns: FxHashMap<usize, u64>,
+    /// By key: each lost or rewritten write, with the time of that damage.
+    damaged_writes: FxHashMap<usize, Vec<(usize, u64)>>,
     /// By key: the writes that are absent only until a store downloads them.
     returned_writes: FxHashMap<usize, Vec<usize>>,
     /// Each repaired store, with the time of the damage and whether it lost a write.
@@ -106,61 +106,64 @@ impl Losses {
             let claims = iter_claims(household.events, version).filter(|(_, claim_ns)| *claim_ns <= event.start_ns);
             let holders = Vec::from_iter(claims.map(|(store, _)| store).filter(|store| !leaves.contains(store)));
             for index in list_named_writes(household, event) {
-                let (key, client) = (household.writes[index].key, household.get_transaction(index).client);
+                let client = household.get_transaction(index).client;
                 let author = Some(client).filter(|&client| client != Replica::Cloud && !household.is_retired(client));
                 let holder = find_intact_holder(household, version, event.start_ns, &leaves);
                 // An author need not have received the write of its action.
                 let is_held = household.get_transaction(index).author == Author::Replica(client);
                 let holder = holder.or(author.filter(|_| is_held));
-                // A holder that loses its data after its report has returned the write, unless a later gap has lost that report.
-                let leaf_holders =
-                    leaves.iter().copied().filter(|&leaf| is_kept_by_leaf(household, leaf, index, event));
-                let reports_ns = (holders.iter().copied().chain(leaf_holders))
-                    .filter_map(|store| household.find_intact_report(store, event.end_ns))
-                    .filter(|&report_ns| {
-                        !household
-                            .iter_gaps()
-                            .any(|[backup_ns, restore_ns]| event.end_ns < restore_ns && backup_ns < report_ns)
-                    });
                 let report_ns = holder
                     .and_then(|holder| find_next_sync(household, holder, SyncDirection::Download, event.end_ns))
                     .into_iter()
-                    .chain(reports_ns)
+                    .chain(find_kept_report(household, &holders, index, event))
                     .min();
                 if holder.is_none() && report_ns.is_none() {
-                    self.absences.entry(index).or_default().push(Absence {
-                        damage_ns,
-                        holder,
-                        claims: None,
-                        reader: None,
-                    });
-                    let first_ns = self.damage_times_ns.entry(key).or_insert(damage_ns);
-                    *first_ns = damage_ns.min(*first_ns);
-                    continue;
+                    self.add_permanent_absence(household, index, damage_ns);
+                } else {
+                    let keepers = Vec::from_iter(holders.iter().copied().chain(author));
+                    self.add_returned_write(household, index, damage_ns, report_ns, &keepers);
                 }
-                let readers = household.devices.iter().map(|&device| Replica::Device(device)).chain([Replica::Cloud]);
-                for reader in readers.filter(|&store| Some(store) != author && !holders.contains(&store)) {
-                    let sync_ns = report_ns.and_then(|report_ns| match reader {
-                        Replica::Cloud => Some(report_ns),
-                        _ => find_next_sync(household, reader, SyncDirection::Upload, report_ns),
-                    });
-                    // A full replica keeps what it has shown.
-                    let is_full_replica = reader != Replica::Cloud && !leaves.contains(&reader);
-                    let shown_ns = iter_read_times(household, reader, index).filter(|_| is_full_replica);
-                    let claims = Some(Vec::from_iter(shown_ns.chain(sync_ns).min().map(|end_ns| (reader, end_ns))));
-                    let absence = Absence { damage_ns, holder: None, claims, reader: Some(reader) };
-                    self.absences.entry(index).or_default().push(absence);
-                }
-                self.returned_writes.entry(key).or_default().push(index);
             }
         }
     }
 
-    /// A leaf saves its own lost writes again, unless it has unsubscribed from them or the cloud service has replaced them.
+    fn add_permanent_absence(&mut self, household: &Household, write: usize, damage_ns: u64) {
+        self.absences.entry(write).or_default().push(Absence { damage_ns, holder: None, claims: None, reader: None });
+        self.damaged_writes.entry(household.writes[write].key).or_default().push((write, damage_ns));
+    }
+
+    /// Each replica outside `keepers` may lack `write` until it has synchronized after `report_ns`.
+    fn add_returned_write(
+        &mut self,
+        household: &Household,
+        write: usize,
+        damage_ns: u64,
+        report_ns: Option<u64>,
+        keepers: &[Replica],
+    ) {
+        let leaves = list_leaves(household);
+        let readers = household.devices.iter().map(|&device| Replica::Device(device)).chain([Replica::Cloud]);
+        for reader in readers.filter(|store| !keepers.contains(store)) {
+            let sync_ns = report_ns.and_then(|report_ns| match reader {
+                Replica::Cloud => Some(report_ns),
+                _ => find_next_sync(household, reader, SyncDirection::Upload, report_ns),
+            });
+            // A full replica keeps what it has shown.
+            let is_full_replica = reader != Replica::Cloud && !leaves.contains(&reader);
+            let shown_ns = iter_read_times(household, reader, write).filter(|_| is_full_replica);
+            let claims = Some(Vec::from_iter(shown_ns.chain(sync_ns).min().map(|end_ns| (reader, end_ns))));
+            let absence = Absence { damage_ns, holder: None, claims, reader: Some(reader) };
+            self.absences.entry(write).or_default().push(absence);
+        }
+        self.returned_writes.entry(household.writes[write].key).or_default().push(write);
+    }
+
+    /// A leaf returns its own lost writes, and those of the cloud service that it holds. Others of the service are lost, with
+    /// what they have replaced. So is a write from which its leaf has unsubscribed.
     fn add_lost_writes(&mut self, household: &Household) {
         let lost_writes = list_lost_writes(household);
         let is_service_write = |index: usize| household.get_transaction(index).client == Replica::Cloud;
-        for &(index, loss_ns) in &lost_writes {
+        for &(index, loss) in &lost_writes {
             let (key, transaction) = (household.writes[index].key, household.get_transaction(index));
             let is_unsubscription = |event: &Event| {
                 matches!(&event.operation, Operation::Unsubscribed { device, prefix }
@@ -168,23 +171,24 @@ impl Losses {
                         && transaction.start_ns < event.start_ns
                         && household.keys[key].starts_with(prefix))
             };
-            let is_replacement = |&(other, _): &(usize, u64)| {
-                household.writes[other].key == key
+            let is_replacement = |&&(other, _): &&(usize, &Event)| {
+                let read_ns = household.writes[other].read.map(|read| household.reads[read].end_ns);
+                other != index
+                    && household.writes[other].key == key
                     && is_service_write(other)
-                    && transaction.start_ns < household.get_transaction(other).end_ns
+                    && transaction.start_ns < read_ns.unwrap_or(household.get_transaction(other).end_ns)
             };
-            if is_service_write(index)
-                || household.events.iter().any(is_unsubscription)
-                || lost_writes.iter().any(is_replacement)
-            {
-                self.absences.entry(index).or_default().push(Absence {
-                    damage_ns: loss_ns,
-                    holder: None,
-                    claims: None,
-                    reader: None,
-                });
-                let first_ns = self.damage_times_ns.entry(key).or_insert(loss_ns);
-                *first_ns = loss_ns.min(*first_ns);
+            if household.events.iter().any(is_unsubscription) {
+                self.add_permanent_absence(household, index, loss.start_ns);
+                continue;
+            }
+            let own = is_service_write(index).then_some((index, loss));
+            let causes = own.into_iter().chain(lost_writes.iter().filter(is_replacement).copied());
+            let reports_ns = causes.map(|(write, loss)| find_kept_report(household, &[], write, loss));
+            match reports_ns.map(|report_ns| report_ns.unwrap_or(NEVER)).max() {
+                Some(NEVER) => self.add_permanent_absence(household, index, loss.start_ns),
+                Some(report_ns) => self.add_returned_write(household, index, loss.start_ns, Some(report_ns), &[]),
+                None => {}
             }
         }
     }
@@ -243,8 +247,7 @@ impl Losses {
             } else {
                 continue;
             }
-            let first_ns = self.damage_times_ns.entry(write.key).or_insert(damage_ns);
-            *first_ns = damage_ns.min(*first_ns);
+            self.damaged_writes.entry(write.key).or_default().push((index, damage_ns));
         }
     }
 
@@ -271,13 +274,16 @@ impl Losses {
 
     /// Returns true if, for `reader` at `time_ns`, a write to `key` can have a second version, or can lack its successor.
     pub fn is_key_affected(&self, key: usize, reader: Author, time_ns: u64) -> bool {
-        self.damage_times_ns.get(&key).is_some_and(|&damage_ns| damage_ns <= time_ns)
-            || self
-                .returned_writes
-                .get(&key)
-                .into_iter()
-                .flatten()
-                .any(|&write| self.may_be_absent(write, reader, time_ns))
+        self.iter_affected_writes(key, reader, time_ns).next().is_some()
+    }
+
+    /// Returns the writes to `key` that, for `reader` at `time_ns`, can be absent or have a second version.
+    pub fn iter_affected_writes(&self, key: usize, reader: Author, time_ns: u64) -> impl Iterator<Item = usize> {
+        let damaged = self.damaged_writes.get(&key).into_iter().flatten();
+        let returned = self.returned_writes.get(&key).into_iter().flatten().copied();
+        damaged
+            .filter_map(move |&(write, damage_ns)| (damage_ns <= time_ns).then_some(write))
+            .chain(returned.filter(move |&write| self.may_be_absent(write, reader, time_ns)))
     }
 
     /// Returns true if `store` was damaged within `times_ns`, so that a token from before can cover a lost write.
@@ -336,18 +342,36 @@ fn iter_read_times(household: &Household, store: Replica, write: usize) -> impl 
         .map(|read| read.end_ns)
 }
 
-/// Returns true if `leaf` has shown `write` in the generation that `loss` ends, and never unsubscribes from its key.
+/// Returns the end of the first report that returns `write` after `loss`, from one of `holders` or from a leaf. A store that
+/// loses its data after its report has returned the write, unless a later gap has lost that report.
+fn find_kept_report(household: &Household, holders: &[Replica], write: usize, loss: &Event) -> Option<u64> {
+    let leaves = list_leaves(household).into_iter().filter(|&leaf| is_kept_by_leaf(household, leaf, write, loss));
+    (holders.iter().copied().chain(leaves))
+        .filter_map(|store| household.find_intact_report(store, loss.end_ns))
+        .filter(|&report_ns| {
+            !household.iter_gaps().any(|[backup_ns, restore_ns]| loss.end_ns < restore_ns && backup_ns < report_ns)
+        })
+        .min()
+}
+
+/// Returns true if `leaf` has `write` at `loss`, and does not unsubscribe from its key later.
 fn is_kept_by_leaf(household: &Household, leaf: Replica, write: usize, loss: &Event) -> bool {
-    let Some([_, restore_ns]) = household.find_last_restore(loss.start_ns) else { return false };
-    let start_ns = household.find_last_restore(restore_ns - 1).map_or(0, |[_, earlier_ns]| {
-        find_next_sync(household, leaf, SyncDirection::Upload, earlier_ns).unwrap_or(NEVER)
-    });
+    let (Operation::WriteLost { version: lost, .. } | Operation::WriteAwaited { version: lost, .. }) = loss.operation
+    else {
+        return false;
+    };
+    let is_possession = |event: &Event| {
+        matches!(event.operation, Operation::LeafHoldsWrite { device, version }
+            if (Replica::Device(device), version) == (leaf, lost)
+                && household.find_last_restore(event.start_ns) == household.find_last_restore(loss.start_ns))
+    };
     let is_unsubscription = |event: &Event| {
         matches!(&event.operation, Operation::Unsubscribed { device, prefix }
-            if Replica::Device(*device) == leaf && household.keys[household.writes[write].key].starts_with(prefix))
+            if Replica::Device(*device) == leaf
+                && loss.start_ns < event.start_ns
+                && household.keys[household.writes[write].key].starts_with(prefix))
     };
-    iter_read_times(household, leaf, write).any(|read_ns| (start_ns..restore_ns).contains(&read_ns))
-        && !household.events.iter().any(is_unsubscription)
+    household.events.iter().any(is_possession) && !household.events.iter().any(is_unsubscription)
 }
 
 fn list_leaves(household: &Household) -> Vec<Replica> {
@@ -366,7 +390,7 @@ fn list_leaves_without_copy(household: &Household, version: Version) -> Vec<Repl
 }
 
 /// Returns the end of the first sync of `store` with the cloud that starts after `time_ns`, other than in the direction `excluded`.
-fn find_next_sync(household: &Household, store: Replica, excluded: SyncDirection, time_ns: u64) -> Option<u64> {
+pub fn find_next_sync(household: &Household, store: Replica, excluded: SyncDirection, time_ns: u64) -> Option<u64> {
     let syncs = household.events.iter().filter(|event| {
         matches!(event.operation, Operation::Sync { device, peer: Replica::Cloud, direction }
             if Replica::Device(device) == store && direction != excluded)
@@ -412,10 +436,10 @@ fn find_last_upload(household: &Household, store: Replica, time_ns: u64) -> u64 
     if household.lost_intervals_ns.iter().any(may_be_lost) { 0 } else { start_ns }
 }
 
-/// Returns each write that an [`Operation::WriteLost`] names, with the time of the loss.
-fn list_lost_writes(household: &Household) -> Vec<(usize, u64)> {
+/// Returns each write that an [`Operation::WriteLost`] names, with that event.
+fn list_lost_writes<'a>(household: &'a Household) -> Vec<(usize, &'a Event)> {
     let events = household.events.iter().filter(|event| matches!(event.operation, Operation::WriteLost { .. }));
-    events.flat_map(|event| list_named_writes(household, event).map(|index| (index, event.start_ns))).collect()
+    events.flat_map(|event| list_named_writes(household, event).map(move |index| (index, event))).collect()
 }
 
 /// Lists the writes that `event` may name, which is an [`Operation::WriteLost`] or an [`Operation::WriteAwaited`].

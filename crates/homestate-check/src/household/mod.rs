@@ -12,6 +12,7 @@ use std::ops::Range;
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
+pub use self::losses::find_next_sync;
 use crate::connectivity::{Connectivity, NEVER};
 use crate::history::{
     Action, ActionState, DeviceIndex, Event, Operation, Replica, Selector, SyncDirection, ValueHash, Version,

@@ -62,8 +62,8 @@ fn commit_is_contested_exactly_when_a_concurrent_write_falls_under_its_reads() {
 }
 
 #[test]
-fn write_of_a_copied_device_may_set_no_flag_only_if_it_is_unsent_a_week_after_the_commit() {
-    let run = |has_copy: bool, is_uploaded: bool, has_later_period: bool| {
+fn write_of_a_copied_device_may_set_no_flag_only_on_a_summary_and_if_it_is_unsent_a_week_after_the_commit() {
+    let run = |has_copy: bool, is_uploaded: bool, has_later_period: bool, is_summarized: bool| {
         let mut scenario = Scenario::new();
         if has_copy {
             scenario.record(Operation::DeviceCopied { device: PHONE, copy: 9 });
@@ -78,12 +78,15 @@ fn write_of_a_copied_device_may_set_no_flag_only_if_it_is_unsent_a_week_after_th
         if has_later_period {
             scenario.record(Operation::PeriodBoundary);
         }
+        if is_summarized {
+            scenario.record(Operation::ActionSummarized { action });
+        }
         scenario.record(Operation::FinalContest { action, cause: None });
         scenario.record_final_states(&[LAPTOP, PHONE], &[&write]);
         scenario.check()
     };
-    assert_eq!(run(true, false, true), []);
-    assert_eq!([run(false, false, true), run(true, true, true), run(true, false, false)], [[P3]; 3]);
+    assert_eq!([run(true, false, true, true), run(true, false, true, false)], [vec![], vec![P3]]);
+    assert_eq!([run(false, false, true, true), run(true, true, true, true), run(true, false, false, true)], [[P3]; 3]);
 }
 
 #[test]

@@ -157,3 +157,58 @@ fn final_state_may_lack_a_service_write_only_after_a_gap_and_a_waiver() {
     assert_eq!(run(true, true, false), []);
     assert_eq!([run(true, false, false), run(false, true, false), run(true, true, true)], [[P1]; 3]);
 }
+
+#[test]
+fn service_write_that_a_gap_lost_may_be_absent_only_until_a_leaf_has_returned_it() {
+    let run = |is_held: bool, is_dropped: bool, has_synchronized: bool, is_in_final_state: bool| {
+        let mut scenario = Scenario::new();
+        let backup_ns = scenario.advance_time();
+        let stored = put_from_service(&mut scenario, "rule/a", true);
+        scenario.sync(&[WATCH]);
+        scenario.restore_cloud(backup_ns);
+        scenario.record(Operation::ArchiveGap);
+        scenario.record(Operation::ReportPartial { device: WATCH });
+        let Stored { key, value, version } = stored.clone();
+        if is_held {
+            scenario.record(Operation::LeafHoldsWrite { device: WATCH, version });
+        }
+        scenario.record(Operation::WriteLost { key, value, version });
+        if is_dropped {
+            scenario.record(Operation::Unsubscribed { device: WATCH, prefix: "rule/".to_owned() });
+        }
+        scenario.sync(&[WATCH, LAPTOP][..1 + usize::from(has_synchronized)]);
+        scenario.get(LAPTOP, "rule/a", &[]);
+        scenario.record_final_states(&[LAPTOP], &[&stored][..usize::from(is_in_final_state)]);
+        scenario.check()
+    };
+    assert_eq!([run(false, false, true, false), run(true, true, true, false), run(true, false, false, true)], [[]; 3]);
+    assert_eq!([run(true, false, false, false), run(true, false, true, true)], [[P1], [P2]]);
+}
+
+#[test]
+fn own_write_of_a_leaf_may_be_absent_only_if_a_lost_service_write_can_have_replaced_it() {
+    let run = |is_read_earlier: bool| {
+        let mut scenario = Scenario::new();
+        let read_from_service = |scenario: &mut Scenario, result: &[&Stored]| {
+            let (start_ns, selector) = (scenario.advance_time(), Selector::Key("rule".into()));
+            scenario.writer.record_read(start_ns, start_ns + 1, Replica::Cloud, selector, build_items(result))
+        };
+        let backup_ns = scenario.advance_time();
+        let earlier_read = read_from_service(&mut scenario, &[]);
+        let own = scenario.put(WATCH, "rule", None);
+        scenario.sync(&[WATCH]);
+        let later_read = read_from_service(&mut scenario, &[&own]);
+        let (new, replaces) =
+            (scenario.create_version("rule", true), Some(if is_read_earlier { earlier_read } else { later_read }));
+        let writes = vec![Write { key: "rule".into(), value: new.value, version: Some(new.version), replaces }];
+        scenario.record(Operation::Transaction { replica: Replica::Cloud, writes, outcome: WriteOutcome::Saved });
+        scenario.restore_cloud(backup_ns);
+        scenario.record(Operation::ArchiveGap);
+        for Stored { key, value, version } in [own, new] {
+            scenario.record(Operation::WriteLost { key, value, version });
+        }
+        scenario.record_final_states(&[LAPTOP], &[]);
+        scenario.check()
+    };
+    assert_eq!([run(false), run(true)], [vec![], vec![P1]]);
+}

@@ -158,7 +158,7 @@ fn key_of_an_unsent_write_that_has_kept_its_version_is_checked_after_a_reported_
 }
 
 #[test]
-fn superseded_value_may_return_only_on_the_key_of_a_lost_write() {
+fn value_that_an_intact_write_has_replaced_does_not_return_beside_a_lost_write() {
     let run = |lost_key: &str| {
         let mut scenario = Scenario::new();
         let old = scenario.put(LAPTOP, "a", None);
@@ -170,8 +170,27 @@ fn superseded_value_may_return_only_on_the_key_of_a_lost_write() {
         scenario.get(LAPTOP, "a", &[&old, &new]);
         scenario.check()
     };
-    assert_eq!(run("a"), []);
-    assert_eq!(run("b"), [P2]);
+    assert_eq!([run("a"), run("b")], [[P2]; 2]);
+}
+
+#[test]
+fn superseded_value_may_return_only_if_a_lost_write_has_replaced_it() {
+    let run = |has_lost_write_read: bool| {
+        let mut scenario = Scenario::new();
+        let first_read = scenario.get(PHONE, "a", &[]);
+        let old = scenario.put(LAPTOP, "a", None);
+        scenario.sync(&[LAPTOP, PHONE]);
+        let second_read = scenario.get(PHONE, "a", &[&old]);
+        // A write without a token supersedes the earlier ones of its store.
+        let new = (!has_lost_write_read).then(|| scenario.put(LAPTOP, "a", None));
+        scenario.sync(&[LAPTOP]);
+        let lost = scenario.put(PHONE, "a", Some(if has_lost_write_read { second_read } else { first_read }));
+        record_repair(&mut scenario, PHONE, &[&lost]);
+        scenario.sync(&[PHONE, LAPTOP]);
+        scenario.get(LAPTOP, "a", &Vec::from_iter([&old].into_iter().chain(&new)));
+        scenario.check()
+    };
+    assert_eq!([run(true), run(false)], [vec![], vec![P2]]);
 }
 
 #[test]
@@ -395,6 +414,7 @@ fn lose_put_in_gap(scenario: &mut Scenario, holder: DeviceIndex, is_leaf: bool) 
     let Stored { key, value, version } = stored.clone();
     if is_leaf {
         scenario.record(Operation::ReportPartial { device: holder });
+        scenario.record(Operation::LeafHoldsWrite { device: holder, version });
         scenario.record(Operation::WriteLost { key, value, version });
     } else {
         scenario.record(Operation::WriteAwaited { key, value, version });

@@ -302,12 +302,33 @@ fn copy_without_a_link_ends_no_watch() {
         scenario.set_online(PHONE, true);
         scenario.sync(&[PHONE]);
         scenario.set_online(WATCH, true);
+        scenario.record(Operation::ActionSummarized { action });
         scenario.record(Operation::FinalContest { action, cause: None });
         scenario.record_final_states(&[LAPTOP, PHONE], &[&write]);
         scenario.check()
     };
     assert_eq!(run(true), []);
     assert_eq!(run(false), [P3]);
+}
+
+#[test]
+fn lost_watch_excuses_no_flag_that_was_due_before() {
+    let run = |sync_count: usize, is_watch_lost: bool| {
+        let mut scenario = Scenario::new();
+        scenario.set_online(PHONE, false);
+        let write = scenario.put(PHONE, "rule/no-red-eye", None);
+        let read = scenario.list(LAPTOP, "rule/", &[]);
+        let action = scenario.run_action(Action { reads: vec![read], ..Action::default() }, Committed);
+        scenario.set_online(PHONE, true);
+        scenario.sync(&[PHONE, LAPTOP, LAPTOP][..sync_count]);
+        if is_watch_lost {
+            scenario.record(Operation::WatchLost { action });
+        }
+        scenario.record(Operation::FinalContest { action, cause: None });
+        scenario.record_final_states(&[LAPTOP, PHONE], &[&write]);
+        scenario.check()
+    };
+    assert_eq!([run(2, true), run(3, true), run(2, false)], [vec![], vec![P3], vec![P3]]);
 }
 
 #[test]

@@ -69,7 +69,8 @@ impl Household {
         let pending_writes = PendingWrite::list(&device.store)?;
         let seen_versions = device.store.get_version_summary()?.visible;
         device.unwatched_actions = self.history.outcomes.list_actions(device.get_id());
-        device.damage_ns = Some(self.history.read_clock_ns());
+        let damage_ns = *device.damage_ns.insert(self.history.read_clock_ns());
+        self.history.outcomes.record_lost_watches(&device.unwatched_actions, damage_ns);
         device.forgotten_actions.extend(device.submitted.iter().map(|(_, description)| description.id));
         device.forgotten_actions.extend(device.held.keys());
         // A refusal that the store has lost is not final, so the application does not repeat such an action.
@@ -119,7 +120,7 @@ impl Household {
         device.damage.destroyed_versions.iter().copied().chain(self.damaged_writes.iter_destroyed(device.history_index))
     }
 
-    /// Returns the indexes of a store under repair, and of a store whose device its error names, and that lacks both its guard
+    /// Returns the indexes of a store under repair, and of a store whose device its status names, and that lacks both its guard
     /// and a write that the damaged store has lost.
     fn find_awaited_lost_guard(&self) -> Result<Option<(usize, usize)>> {
         for (waiting_index, waiting) in
@@ -127,7 +128,7 @@ impl Household {
         {
             for (index, awaited) in self.devices.iter().enumerate().filter(|(_, device)| device.has_lost_guard()) {
                 let id = awaited.get_id().to_string();
-                if matches!(waiting.store.get_status(), Err(Error::Damaged(text)) if text.contains(&id)) {
+                if waiting.store.get_guard_status()?.problem.is_some_and(|text| text.contains(&id)) {
                     let destroyed_versions = self.iter_destroyed_versions(waiting_index);
                     if lacks_any_version(&awaited.store, destroyed_versions)? {
                         return Ok(Some((waiting_index, index)));
@@ -139,7 +140,7 @@ impl Household {
     }
 
     /// A store that has lost the write and its guard cannot answer for its former holder, so the operator removes its device, as the
-    /// error of the waiting repair asks. If it is the last full replica, the application accepts the loss instead.
+    /// status of the waiting repair asks. If it is the last full replica, the application accepts the loss instead.
     pub(super) fn remove_awaited_device(&mut self, cloud: &mut Cloud) -> Result<()> {
         // The consent covers one repair.
         for device in self.devices.iter().filter(|device| !device.store.is_repairing()) {

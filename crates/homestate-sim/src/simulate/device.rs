@@ -269,6 +269,8 @@ impl SimulatedDevice {
         let submitted = self.submitted.iter().map(|(_, description)| description.id);
         self.forgotten_actions.extend(submitted.chain(self.held.keys().copied()).filter(|id| !held.contains_key(id)));
         self.unwatched_actions = &history.outcomes.list_actions(self.get_id()) - &watched_actions;
+        let loss_ns = history.get_time_ns();
+        history.outcomes.record_lost_watches(&self.unwatched_actions, loss_ns);
         // Each action that the backup holds needs a decision again, which must equal any earlier one.
         (self.store, self.held, self.history_index) = (store, held, history_index);
         (self.has_synchronized, self.last_download) = (has_synchronized, (0, 0));

@@ -1,12 +1,13 @@
 //! Erasures, deletions of scopes, and the erasure of a removed device's store.
 //!
-//! Each erasable key is written once. In the history its name starts with that of its scope and a `:`.
+//! Each erasable key is written once. In the history its name starts with the id of its scope and a `:`, because a restore
+//! may give two scopes one name.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::{Result, bail, ensure};
 use homestate::{
-    DeviceId, Options, Store, Version,
+    DeviceId, KeptWrites, Options, Store, Version,
     action::{Action, ActionWrite, Executor, MemoryGuard},
 };
 use homestate_check::history::Operation;
@@ -14,7 +15,7 @@ use homestate_core::{
     Error, HouseholdId,
     erasure::{self, Response},
     request::{self, Request},
-    scope::{self, ScopeRecord},
+    scope::{self, ScopeId, ScopeRecord},
     view::ItemView,
 };
 use rand::{Rng as _, seq::IndexedRandom};
@@ -29,12 +30,13 @@ use super::{
     network::StepContext,
     policies::PROTECTED_PREFIX,
     requests::{MEMBER, Purpose},
-    scopes::{contains, dump_store, strip_scope_id},
+    scopes::{contains, dump_store},
 };
 
 /// Some are prefixes of others, within a segment too.
 const DIRECTORIES: [&str; 4] = ["a/", "a/b/", "ab/", "c/"];
 const SCOPE_PREFIX: &str = "erasable-";
+const KEPT_SUMMARY_PREFIX: &str = "erasure/kept/";
 const MAX_SCOPE_COUNT: usize = 4;
 /// With these, a saved put may be lost.
 const LOSSY_KINDS: [Kind; 5] =
@@ -42,6 +44,8 @@ const LOSSY_KINDS: [Kind; 5] =
 
 struct Put {
     name: String,
+    /// The value repeats it.
+    marker: String,
     device: DeviceId,
     version: Version,
     saved_ns: u64,
@@ -63,7 +67,7 @@ pub struct Erasures {
     puts: Vec<Put>,
     erasures: Vec<Erasure>,
     scopes: Vec<ScopeRecord>,
-    /// The key of each record that a full replica had at a gap, with its device.
+    /// The key of each record that an intact store had at a gap, with its device.
     reportable_records: Vec<(DeviceId, String)>,
 }
 
@@ -73,8 +77,8 @@ impl Erasures {
     }
 }
 
-fn build_name(scope: Option<&str>, key: &str) -> String {
-    format!("{}:{key}", strip_scope_id(scope.unwrap_or_default()))
+fn build_name(scope: Option<ScopeId>, key: &str) -> String {
+    format!("{}:{key}", scope.map(|id| id.to_string()).unwrap_or_default())
 }
 
 fn build_key(suffix: &str) -> String {
@@ -123,6 +127,7 @@ impl Household {
         let record = self.history.erasures.scopes.choose(&mut self.random).filter(|_| self.random.random()).cloned();
         let (name, device) = (record.as_ref().map(|record| record.name.as_str()), &mut self.devices[index]);
         let Ok(scoped) = device.store.open_scope(name) else { return Ok(()) };
+        let scope_id = scoped.get_scope().get_id();
         let directory = build_key(choose(&mut self.random, &DIRECTORIES));
         let Ok(listing) = scoped.list(&directory) else { return Ok(()) };
         let (id, start_ns) = (self.workload.generate_id(), self.history.read_clock_ns());
@@ -131,12 +136,11 @@ impl Household {
             0..7 => {
                 let is_partial = !scoped.get_scope().is_private() && self.random.random_bool(0.3);
                 let prefix = if is_partial { directory.trim_end_matches('/') } else { &directory };
-                let (request, name_prefix) = match scoped.get_scope().get_id().filter(|_| self.random.random_bool(0.4))
-                {
-                    Some(scope_id) => (erasure::Request::DeleteScope(scope_id), build_name(name, "")),
+                let (request, name_prefix) = match scope_id.filter(|_| self.random.random_bool(0.4)) {
+                    Some(deleted_id) => (erasure::Request::DeleteScope(deleted_id), build_name(scope_id, "")),
                     None => {
                         let stored_prefix = scoped.get_scope().encode_prefix(prefix)?;
-                        (erasure::Request::Erase { id, prefix: stored_prefix }, build_name(name, prefix))
+                        (erasure::Request::Erase { id, prefix: stored_prefix }, build_name(scope_id, prefix))
                     }
                 };
                 let sender = (name.is_some() || self.random.random()).then_some(index);
@@ -156,12 +160,13 @@ impl Household {
             }
             _ => {
                 let key = format!("{directory}{id}-");
-                let name = build_name(name, &key);
-                let version = scoped.put(&key, name.repeat(choose(&mut self.random, &[1, 50])))?;
+                let (marker, name) = (format!("{}:{key}", name.unwrap_or_default()), build_name(scope_id, &key));
+                let version = scoped.put(&key, marker.repeat(choose(&mut self.random, &[1, 50])))?;
                 self.history.log(format_args!("device {} puts {name:?} as {version}", device.history_index));
                 let (device, saved_ns) = (device.get_id(), start_ns);
                 self.history.erasures.puts.push(Put {
                     name,
+                    marker,
                     device,
                     version,
                     saved_ns,
@@ -223,7 +228,7 @@ impl Household {
 
     /// Call it at a gap.
     pub(super) fn record_reportable_erasures(&mut self) -> Result<()> {
-        for device in self.devices.iter().filter(|device| !device.store.is_leaf() && !device.store.is_repairing()) {
+        for device in self.devices.iter().filter(|device| !device.store.is_repairing()) {
             let items = device.store.read(|view| Ok(view.list_items(erasure::RECORD_PREFIX, None, usize::MAX)?))?;
             self.history.erasures.reportable_records.extend(items.into_iter().map(|item| (device.get_id(), item.key)));
         }
@@ -259,15 +264,17 @@ impl Household {
                 && !has_record(cloud, self.id, &key)
                 && holders.all(|(device, _)| self.may_have_forgotten(*device))
         };
-        let confirmed = erasures.iter().filter(|erasure| erasure.end_ns.is_some() && !is_lost(erasure));
-        let prefixes = Vec::from_iter(confirmed.map(|erasure| erasure.name_prefix.clone()));
+        let are_confirmed =
+            Vec::from_iter(erasures.iter().map(|erasure| erasure.end_ns.is_some() && !is_lost(erasure)));
+        let confirmed = erasures.iter().zip(&are_confirmed).filter(|(_, is_confirmed)| **is_confirmed);
+        let prefixes = Vec::from_iter(confirmed.map(|(erasure, _)| erasure.name_prefix.clone()));
         // A put that a fault has lost may stay in a store that relayed it.
         let is_covered = |put: &Put| prefixes.iter().any(|prefix| put.name.starts_with(prefix));
-        for Erasure { request, name_prefix: prefix, start_ns, end_ns, .. } in erasures {
+        for (erasure, is_confirmed) in erasures.into_iter().zip(are_confirmed) {
+            let Erasure { request, name_prefix: prefix, start_ns, end_ns, .. } = erasure;
             let deletes_scope = matches!(request, erasure::Request::DeleteScope(_));
             // An old cluster may evaluate a copy of the request at any time.
             let last_ns = end_ns.filter(|_| !cloud.was_restored() || !self.kinds.contains(Kind::OldCluster));
-            let is_confirmed = end_ns.is_some() && !self.kinds.contains(Kind::ArchiveGap);
             let operation = Operation::Erase { prefix, is_confirmed, deletes_scope };
             self.history.record_between([start_ns, last_ns.unwrap_or(u64::MAX)], operation);
         }
@@ -293,11 +300,11 @@ impl Household {
         let full_items = &states[full_index].0;
         for (device, (items, kept_keys)) in self.devices.iter().zip(&states) {
             let (bytes, index) = (dump_store(&device.store)?, device.history_index);
-            for Put { name, .. } in puts
+            for Put { name, marker, .. } in puts
                 .iter()
                 .filter(|put| !kept_keys.contains(&put.name) && put.confirmed_ns.is_some() && is_covered(put))
             {
-                let is_found = contains(&bytes, name);
+                let is_found = contains(&bytes, marker);
                 ensure!(!is_found || full_items.contains_key(name), "device {index} still has the value of {name:?}");
                 ensure!(is_found || !name.starts_with(':') || !items.contains_key(name), "the search misses {name:?}");
             }
@@ -331,15 +338,20 @@ fn read_final_state(
     let (mut items, mut kept_keys) = (BTreeMap::new(), Vec::new());
     let scopes = store.list_own_scopes()?.into_iter().filter(|name| name.starts_with(SCOPE_PREFIX) && !store.is_leaf());
     for scope in scopes.filter(|name| !lost_keys.contains_key(name)).map(Some).chain([None]) {
-        for read in store.open_scope(scope.as_deref())?.list(&build_key(""))?.items {
-            items.insert(build_name(scope.as_deref(), &read.item.key), read.item.is_conflict());
+        let scoped = store.open_scope(scope.as_deref())?;
+        for read in scoped.list(&build_key(""))?.items {
+            items.insert(build_name(scoped.get_scope().get_id(), &read.item.key), read.item.is_conflict());
         }
     }
-    for kept in store.list_kept_writes()? {
-        let mut lines = Vec::new();
+    // `list_kept_writes` lists these documents in the same order, without the ids of their scopes.
+    let summaries = store.read(|view| view.list_documents::<KeptWrites>(KEPT_SUMMARY_PREFIX))?;
+    let all_kept = store.list_kept_writes()?;
+    ensure!(summaries.len() == all_kept.len(), "{KEPT_SUMMARY_PREFIX:?} has {summaries:?}, expected {all_kept:?}");
+    for ((document, _), kept) in summaries.iter().zip(all_kept) {
+        let (scope_id, mut lines) = (&document[KEPT_SUMMARY_PREFIX.len()..], Vec::new());
         store.export_kept_writes(&kept.scope, &mut lines)?;
         for line in serde_json::Deserializer::from_slice(&lines).into_iter::<serde_json::Value>() {
-            kept_keys.push(build_name(Some(&kept.scope), line?["key"].as_str().unwrap_or_default()));
+            kept_keys.push(format!("{scope_id}:{}", line?["key"].as_str().unwrap_or_default()));
         }
     }
     Ok((items, kept_keys))

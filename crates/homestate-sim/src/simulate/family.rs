@@ -231,13 +231,17 @@ impl Household {
     }
 
     /// Cancels each held action that needs one which damage has destroyed, and which the application has not submitted
-    /// again: a restore has made it forget that one, or it was refused.
+    /// again: a restore has made it forget that one, or it was refused. Only its expiry would end such an action.
     pub(super) fn cancel_incomplete_actions(&mut self, index: usize) -> Result<()> {
+        let has_reported_loss = self.has_reported_loss(self.devices[index].get_id());
         let (device, outcomes) = (&mut self.devices[index], &mut self.history.outcomes);
-        for (id, request_id) in device.held.iter().filter(|_| device.damage_ns.is_none()) {
+        for (id, request_id) in device.held.iter().filter(|_| device.damage_ns.is_none() && has_reported_loss) {
             let is_lost = |required: &history::ActionId| {
                 device.forgotten_actions.contains(required)
-                    && device.store.get_action_status(&required.to_string()).is_err()
+                    && matches!(
+                        device.store.get_action_status(&required.to_string()),
+                        Err(homestate::Error::Core(homestate_core::Error::NotFound(_)))
+                    )
             };
             if self.family.required_actions.get(id).is_some_and(|required| required.iter().any(is_lost)) {
                 outcomes.record_cancellation(*id);

@@ -87,6 +87,10 @@ impl History {
         self.time_ns
     }
 
+    pub fn get_time_ns(&self) -> u64 {
+        self.time_ns
+    }
+
     pub fn is_traced(&self) -> bool {
         self.trace_label.is_some()
     }

@@ -52,6 +52,8 @@ pub struct Holds {
     pub received_decisions: BTreeSet<(u64, DecisionId)>,
     /// The writes that a gap has lost, and that no full replica held then.
     pub lost_versions: BTreeSet<Version>,
+    /// The retirements that a gap has lost, and that a leaf had received.
+    pub leaf_retirements: BTreeSet<Version>,
     /// The actions whose commit a gate has denied. Each must turn out to be waived.
     pub denied_commits: BTreeSet<ActionId>,
     /// The stores that have a lost position, each with the generation that lost it, until the hold ends.
@@ -134,6 +136,10 @@ impl Household {
     pub fn may_have_forgotten(&self, device: DeviceId) -> bool {
         self.history.outcomes.removed_devices.contains(&device)
             || self.holds.loss_times_ms.keys().any(|(lossy, _)| *lossy == device)
+    }
+
+    pub fn has_reported_loss(&self, device: DeviceId) -> bool {
+        self.holds.loss_times_ms.contains_key(&(device, DataLoss::Repair))
     }
 
     pub fn has_lost_device_data(&self) -> bool {

@@ -363,14 +363,20 @@ impl Household {
         let store = &self.devices[0].store;
         let (statuses, summarized_count) = self.history.outcomes.list_statuses(store)?;
         (0..summarized_count).for_each(|_| self.history.count_event("checked.summarized_action_count"));
+        for status in &statuses[statuses.len() - summarized_count..] {
+            self.history.record(Operation::ActionSummarized { action: parse_action_id(&status.request_id) });
+        }
         for status in &statuses {
             self.history.log(format_args!("{status:?}"));
             self.history.outcomes.check_final_status(status).with_context(|| {
                 let id = ActionId::new(&status.request_id, status.device);
                 format!("{:?}", store.read(|view| Ok(contract::get_record(view, &id)?)))
             })?;
-            let is_unwatched = self.history.outcomes.is_unwatched(parse_action_id(&status.request_id));
-            if status.state == ActionState::Committed && (status.contested || !is_unwatched) {
+            let action = parse_action_id(&status.request_id);
+            if let Some(loss_ns) = self.history.outcomes.find_end_of_watch(action).filter(|_| !status.contested) {
+                self.history.record_between([loss_ns; 2], Operation::WatchLost { action });
+            }
+            if status.state == ActionState::Committed {
                 let cause = status.contested_cause.map(|cause| match cause {
                     contract::ContestedCause::Write => ContestedCause::Write,
                     contract::ContestedCause::Unverifiable => ContestedCause::Unverifiable,
@@ -379,7 +385,7 @@ impl Household {
                     .contested_cause
                     .into_iter()
                     .for_each(|cause| self.history.count_event(&format!("contested.{cause}")));
-                self.history.record(Operation::FinalContest { action: parse_action_id(&status.request_id), cause });
+                self.history.record(Operation::FinalContest { action, cause });
             }
             if let Some(outcome) = status.outcome {
                 let reason = status.reason.map(|reason| format!(".{reason}")).unwrap_or_default();

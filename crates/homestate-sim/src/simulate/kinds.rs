@@ -126,9 +126,7 @@ impl Kinds {
     pub fn add_features(&mut self, seed: u64) {
         use Kind::*;
         let mut random = SmallRng::seed_from_u64(!seed);
-        // With a removal or an override, the checker must excuse much of what a gap loses.
-        let may_have_gap = self.contains(RestoreCycle) && !self.contains(Removal) && !self.contains(Override);
-        let gap_share = if may_have_gap { 0.4 } else { 0.0 };
+        let gap_share = if self.contains(RestoreCycle) { 0.4 } else { 0.0 };
         let shares =
             [(Leaves, 0.5), (Family, 0.5), (Scopes, 0.5), (Erasure, 0.5), (Ledger, 0.3), (ArchiveGap, gap_share)];
         self.0.extend(shares.into_iter().filter(|(_, share)| random.random_bool(*share)).map(|(kind, _)| kind));

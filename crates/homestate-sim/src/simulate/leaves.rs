@@ -133,8 +133,14 @@ impl Household {
         let (kept, appends) =
             (logs.kept.get_log(self.id), running.as_ref().unwrap_or(&logs.replaced.households[&self.id].appends));
         for record in appends.iter().flat_map(|append| &append.records) {
-            record.visit_writes(|_, entry, value| {
+            record.visit_writes(|position, entry, value| {
                 let (key, version, operation) = (entry.header.key, entry.header.version, entry.header.operation);
+                let leaves = self.devices.iter().filter(|device| device.store.is_leaf());
+                if operation == batch::Operation::Retire
+                    && leaves.clone().any(|leaf| leaf.last_download >= (generation, position))
+                {
+                    self.holds.leaf_retirements.insert(version);
+                }
                 if matches!(operation, batch::Operation::Put | batch::Operation::Delete)
                     && kept.get_highest_sequence(version.actor)? < version.sequence
                 {
@@ -144,6 +150,14 @@ impl Household {
                     }
                     if system::is_system_key(key) {
                         return Ok(());
+                    }
+                    // A damaged leaf returns only its own writes. The waiver above excludes later damage.
+                    for leaf in leaves.filter(|leaf| leaf.damage_ns.is_none() && holds_name(&leaf.store, key)) {
+                        if leaf.store.read(|view| Ok(view.get_item(key)?))?.get_version_ids().contains(&version) {
+                            let (device, version) = (leaf.history_index, convert_version(version));
+                            self.history.count_event("archive.lost_write_on_leaf");
+                            self.history.record(Operation::LeafHoldsWrite { device, version });
+                        }
                     }
                     let value = (operation == batch::Operation::Put).then(|| hash_value(&value.to_vec().into()));
                     if is_held {

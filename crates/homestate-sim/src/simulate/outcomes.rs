@@ -47,6 +47,8 @@ struct TrackedAction {
     had_link: bool,
     /// Damage destroyed one of its local documents, and the repair reported that.
     has_destroyed_document: bool,
+    /// When a store first lost its watch.
+    watch_loss_ns: Option<u64>,
     /// Its store lost its watch, and at the next sync found only a summary that was not contested.
     is_unwatched: bool,
     is_cancelled: bool,
@@ -108,6 +110,7 @@ impl OutcomeChecker {
             is_refused_for_deletion: false,
             had_link: has_link,
             has_destroyed_document: false,
+            watch_loss_ns: None,
             is_unwatched: false,
             is_cancelled: false,
             is_blocked: false,
@@ -163,9 +166,15 @@ impl OutcomeChecker {
         Ok(())
     }
 
-    /// Reports whether a write may have failed to contest the action `id`, by the limit on summarized commits.
-    pub fn is_unwatched(&self, id: ActionId) -> bool {
-        self.actions.get(&id).is_some_and(|action| action.is_unwatched)
+    pub fn record_lost_watches(&mut self, ids: &BTreeSet<ActionId>, time_ns: u64) {
+        for (_, action) in self.actions.iter_mut().filter(|(id, _)| ids.contains(id)) {
+            action.watch_loss_ns.get_or_insert(time_ns);
+        }
+    }
+
+    /// Returns the time from which a write may have failed to contest the action `id`, by the limit on summarized commits.
+    pub fn find_end_of_watch(&self, id: ActionId) -> Option<u64> {
+        self.actions.get(&id).filter(|action| action.is_unwatched)?.watch_loss_ns
     }
 
     pub fn record_shard_times(&mut self, earliest_ms: i64, latest_ms: i64) {
@@ -473,7 +482,8 @@ mod tests {
             let (mut checker, status) = build_checker();
             let status = has_record.then_some(ActionStatus { contested, ..status });
             checker.actions.get_mut(&1).unwrap().record_resumed_watch(status, has_item);
-            checker.is_unwatched(1)
+            checker.record_lost_watches(&[1].into(), 7);
+            checker.find_end_of_watch(1) == Some(7)
         };
         assert!(is_unwatched(true, false, false));
         assert!(

@@ -65,9 +65,9 @@ pub struct ScopeChecker {
     /// The messages of the outsiders and of the audience, in that order.
     traffic: [Vec<u8>; 2],
     /// By scope and key, each value that was written there.
-    values: BTreeMap<(String, String), BTreeSet<String>>,
+    values: BTreeMap<(ScopeId, String), BTreeSet<String>>,
     /// The scopes and keys that one saved put has written.
-    unique_keys: Vec<(String, String)>,
+    unique_keys: Vec<(ScopeId, String)>,
 }
 
 impl ScopeChecker {
@@ -85,17 +85,25 @@ impl ScopeChecker {
         self.effect_ids.push(effect.idempotency_key.clone().unwrap_or_else(|| effect.request_id.clone()));
     }
 
+    /// `values` are those of the scope `record`, each with its key. A restore may give two scopes one name, but not one id.
+    fn check_values(&self, record: &ScopeRecord, values: &[(&str, &[u8])], may_lose_writes: bool) -> Result<()> {
+        let ScopeRecord { id, name, .. } = record;
+        for &(key, value) in values {
+            let (written, value) = (self.values.get(&(*id, key.to_owned())), String::from_utf8_lossy(value));
+            ensure!(written.is_some_and(|written| written.contains(&*value)), "{name} has the unwritten {key}={value}");
+        }
+        for (_, key) in self.unique_keys.iter().filter(|(scope, _)| scope == id && !may_lose_writes) {
+            ensure!(values.iter().any(|(shown, _)| shown == key), "{name} has lost the saved put of {key}");
+        }
+        Ok(())
+    }
+
     pub fn record_messages(&mut self, store: &Store, messages: &[Message]) -> Result<()> {
         for message in messages.iter().filter(|_| self.is_enabled) {
             append_expanded(&mut self.traffic[usize::from(is_audience(store))], &postcard::to_stdvec(message)?);
         }
         Ok(())
     }
-}
-
-/// Returns the name that a scope was created with. A creation that is repeated after a restore may make a second one.
-pub(super) fn strip_scope_id(name: &str) -> &str {
-    name.split_once('~').map_or(name, |(base, _)| base)
 }
 
 fn is_audience(store: &Store) -> bool {
@@ -223,10 +231,10 @@ impl Household {
         let (id, is_unique) = (self.workload.generate_id(), self.random.random_bool(0.4));
         let key = format!("{MARKER}/{}", if is_unique { id } else { 0 });
         let value = format!("{MARKER}-{id} ").repeat(*[1, 200].choose(&mut self.random).expect("not empty"));
-        checker.values.entry((name.clone(), key.clone())).or_default().insert(value.clone());
+        checker.values.entry((scope_id, key.clone())).or_default().insert(value.clone());
         if is_unique || self.random.random() {
             scoped.put(&key, &value)?;
-            checker.unique_keys.extend(is_unique.then_some((name, key)));
+            checker.unique_keys.extend(is_unique.then_some((scope_id, key)));
             self.history.count_event("scope.put");
             return self.plant_leak(index, scope_id);
         }
@@ -304,7 +312,7 @@ impl Household {
                 bail!("the cloud has lost the key of {record:?}")
             };
             keys.push(stored.key);
-            self.check_scope_items(&record.name)?;
+            self.check_scope_items(&record)?;
         }
         let [outsider_traffic, audience_traffic] = &self.history.scopes.traffic;
         let count_keys = |bytes: &[u8]| keys.iter().filter(|ScopeKey(key)| contains(bytes, key)).count();
@@ -352,8 +360,8 @@ impl Household {
     }
 
     /// The audience must agree on the items, which have only values that were written under their keys.
-    fn check_scope_items(&mut self, name: &str) -> Result<()> {
-        let (checker, mut first_items) = (&self.history.scopes, None);
+    fn check_scope_items(&mut self, record: &ScopeRecord) -> Result<()> {
+        let (name, mut first_items) = (record.name.as_str(), None);
         let may_lose_writes = LOSSY_KINDS.iter().any(|kind| self.kinds.contains(*kind));
         for store in self.devices.iter().map(|device| &device.store).filter(|store| is_audience(store)) {
             let scoped = store.open_scope(name)?;
@@ -361,16 +369,13 @@ impl Household {
                 continue;
             }
             let items = Vec::from_iter(scoped.list("")?.items.into_iter().map(|scoped| scoped.item));
-            for item in &items {
-                let written = checker.values.get(&(strip_scope_id(name).to_owned(), item.key.clone()));
-                let is_written =
-                    |value: &[u8]| written.is_some_and(|values| values.contains(&*String::from_utf8_lossy(value)));
-                ensure!(item.iter_values().all(|value| is_written(value)), "{name} has an unwritten value: {item:?}");
-            }
-            for (_, key) in checker.unique_keys.iter().filter(|(scope, _)| scope == name && !may_lose_writes) {
-                ensure!(items.iter().any(|item| item.key == *key), "{name} has lost the saved put of {key}");
-            }
-            ensure!(*first_items.get_or_insert_with(|| items.clone()) == items, "the audience disagrees on {name}");
+            let values = items.iter().flat_map(|item| item.iter_values().map(|value| (item.key.as_str(), &value[..])));
+            self.history.scopes.check_values(record, &Vec::from_iter(values), may_lose_writes)?;
+            let expected = first_items.get_or_insert_with(|| items.clone());
+            let differing =
+                expected.iter().chain(&items).filter(|item| !expected.contains(item) || !items.contains(item));
+            let differences = Vec::from_iter(differing);
+            ensure!(*expected == items, "the audience disagrees on {name}: {differences:?}");
             let held = store
                 .list_actions()?
                 .into_iter()
@@ -387,6 +392,22 @@ mod tests {
 
     use super::*;
     use crate::simulate::reference::Reference;
+
+    #[test]
+    fn scopes_of_one_name_are_checked_separately() {
+        let [first, second] = [2, 4].map(|random| {
+            let id = ScopeId::new(random, true);
+            ScopeRecord { id, name: format!("private-0~{id}"), members: Vec::new(), has_cloud: false }
+        });
+        let checker = ScopeChecker {
+            values: [((first.id, "key".to_owned()), ["value".to_owned()].into())].into(),
+            unique_keys: vec![(first.id, "key".to_owned())],
+            ..ScopeChecker::default()
+        };
+        let is_valid = |record, values: &[(&str, &[u8])]| checker.check_values(record, values, false).is_ok();
+        assert!(is_valid(&first, &[("key", b"value")]) && is_valid(&second, &[]));
+        assert!(!is_valid(&first, &[]) && !is_valid(&second, &[("key", b"value")]));
+    }
 
     #[test]
     fn key_is_lost_only_by_a_gap_that_dropped_it() {

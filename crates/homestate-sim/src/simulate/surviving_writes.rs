@@ -20,7 +20,6 @@ use super::{
     cloud::Cloud,
     destroyed_actions::{ActionParts, DestroyedActions},
     household::Household,
-    kinds::Kind,
     leaves::list_held_items,
     reference::Reference,
 };
@@ -304,7 +303,7 @@ impl Household {
             let Some(logs) = cloud.lost_logs.get(generation) else { continue };
             for (delete, retirement) in LoggedWrites::list_lost_purges(&logs.kept, &logs.replaced, self.id)? {
                 let is_unreported =
-                    logs.has_gap && self.kinds.contains(Kind::Leaves) || self.damaged_writes.was_seen(retirement);
+                    self.holds.leaf_retirements.contains(&retirement) || self.damaged_writes.was_seen(retirement);
                 purges.extend(is_unreported.then_some((delete, restore_ns)));
             }
         }

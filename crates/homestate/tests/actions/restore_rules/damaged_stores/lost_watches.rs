@@ -209,3 +209,31 @@ fn write_of_a_lost_log_contests_a_commit_again_whose_mark_is_damaged() {
     }
     assert!(world.get_status(PHONE, "trip").contested);
 }
+
+/// Damage destroys the watch of the phone's commit after 16 days, during which the laptop was offline with a concurrent write.
+fn is_contested_after_late_damage(is_uploaded_before_repair: bool) -> bool {
+    let mut world = ArchivedWorld::new(World::create());
+    world.authority.set_archive_progress(ArchiveProgress::Through(u64::MAX));
+    world.get_store(LAPTOP).put("rule/red-eye", "no").unwrap();
+    let action = build_reading_action(&world, "book");
+    assert_committed(&world.submit_and_sync(PHONE, action));
+    world.advance_time(16 * DAY_MS);
+    [PHONE, WATCH, PHONE].into_iter().for_each(|index| world.sync(index));
+    damage_text(&mut world, PHONE, "action/watch/");
+    let order = if is_uploaded_before_repair { [LAPTOP, PHONE, LAPTOP] } else { [PHONE, LAPTOP, PHONE] };
+    order.into_iter().flat_map(|index| [index; 2]).for_each(|index| world.sync(index));
+    world.get_status(PHONE, "trip").contested
+}
+
+#[test]
+fn write_after_a_repair_contests_an_old_commit_whose_watch_was_destroyed() {
+    assert!(is_contested_after_late_damage(false));
+}
+
+/// Known issue, rank 2: Damage destroys the watch of a commit that is over a week old. If the last device that it awaits
+/// uploads a concurrent write before the repair, `contested` stays false.
+#[test]
+#[should_panic(expected = "the commit is not contested")]
+fn write_before_a_repair_contests_an_old_commit_whose_watch_was_destroyed() {
+    assert!(is_contested_after_late_damage(true), "the commit is not contested");
+}

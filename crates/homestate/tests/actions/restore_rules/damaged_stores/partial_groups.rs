@@ -1,6 +1,6 @@
 //! A restore and damage to the only store can together lose some records of a committed group.
 
-use homestate::action::{ActionGroup, ActionState, ActionWrite};
+use homestate::action::{ActionGroup, ActionState, ActionWrite, Reason};
 
 use super::*;
 
@@ -71,4 +71,39 @@ fn group_that_loses_records_needs_an_override_and_repeats_or_reorders_no_effect(
         }
     }
     assert!(partial_count > 0);
+}
+
+#[test]
+fn action_whose_unsent_dependency_or_group_member_is_destroyed_ends_at_its_expiry() {
+    for (is_group, destroyed_id, intact_id) in
+        [(false, "flight", "hotel"), (true, "flight", "hotel"), (true, "hotel", "flight")]
+    {
+        let mut world = ArchivedWorld::create();
+        world.disconnect(PHONE);
+        let build_action = |request_id: &str| Action {
+            expires_in_s: Some(60),
+            writes: vec![ActionWrite { key: request_id.into(), value: Some(format!("{request_id} booked").into()) }],
+            ..Action::new(request_id, "book")
+        };
+        if is_group {
+            let actions = ["flight", "hotel"].map(build_action).into();
+            world.get_store(PHONE).submit_group(ActionGroup { group_id: "trip".into(), actions }).unwrap();
+        } else {
+            world.submit(PHONE, build_action("flight"));
+            world.submit(PHONE, Action { depends_on: vec!["flight".into()], ..build_action("hotel") });
+        }
+        damage_text(&mut world, PHONE, &format!("{destroyed_id} booked"));
+        complete_repair(&mut world);
+        let context = format!("is_group {is_group}, destroyed_id {destroyed_id}");
+        assert!(world.get_store(PHONE).get_action_status(destroyed_id).is_err(), "{context}");
+        assert_eq!(world.get_status(PHONE, intact_id).state, ActionState::Held, "{context}");
+        world.advance_time(61_000);
+        complete_repair(&mut world);
+        let status = world.get_status(PHONE, intact_id);
+        assert_eq!(
+            (status.state, status.reason),
+            (ActionState::Refused, Some(Reason::Expired)),
+            "{context}: {status:?}"
+        );
+    }
 }

@@ -215,6 +215,11 @@ async fn a_device_in_the_background_gets_writes_and_no_heartbeats() {
     let cluster = Cluster::start().await;
     let household = cluster.create_household().await;
     let (leader, _) = cluster.find_leader_and_follower(household).await;
+    let read_term = async || {
+        let replicas = cluster.admin.get_node_status(leader).await.unwrap().replicas;
+        replicas.iter().find(|replica| replica.shard == household.shard).unwrap().term
+    };
+    let mut connected_term = read_term().await;
     let phone = create_device(&cluster, leader, household, 1);
     phone.device.start_background_sync();
     phone.device.sync().await.unwrap();
@@ -240,6 +245,8 @@ async fn a_device_in_the_background_gets_writes_and_no_heartbeats() {
     let mut attempt_count = 0;
     wait_until("a write is pushed to the phone", async || {
         if is_disconnected() {
+            wait_until("an election explains the disconnection", async || read_term().await > connected_term).await;
+            connected_term += 1;
             phone.device.sync().await.unwrap();
         }
         attempt_count += 1;

@@ -7,7 +7,7 @@ use homestate_core::{
 };
 
 use crate::{
-    fixture::{Client, Closed, Cluster},
+    fixture::{Client, Closed, Cluster, wait_until},
     slow_links::build_transaction,
 };
 
@@ -108,4 +108,37 @@ async fn overload_refuses_a_backlog_of_many_small_frames_and_serves_one_of_few()
     assert_eq!(upload_backlog(2).await, Ok(()));
     let result = upload_backlog(10).await;
     assert!(matches!(result, Err(Some(CloseReason::Overloaded { .. }))), "{result:?}");
+}
+
+#[tokio::test]
+async fn default_spool_keeps_a_stalled_session_below_the_bulk_limit() {
+    const MAX_BULK_BYTES: u64 = 100_000;
+    let cluster = Cluster::start_with(|options| {
+        (options.shard_count, options.admission.max_bulk_bytes) = (Some(1), MAX_BULK_BYTES as usize);
+        // A leader change would restart the stalled session.
+        options.consensus.peer_timeout_ms = 10_000;
+    })
+    .await;
+    let (household, busy_household) = (cluster.create_household().await, cluster.create_household().await);
+    let (leader, _) = cluster.find_leader_and_follower(household).await;
+    let mut writer = cluster.connect(leader, busy_household, 1).await;
+    writer.put("first", "value").await.unwrap();
+    let mut stalled = cluster.connect(leader, busy_household, 2).await;
+    stalled.wait_for_key("first").await;
+    // The stalled session's output exceeds the socket buffers and `max_bulk_bytes`.
+    for index in 0..48 {
+        writer.put(&format!("bulk/{index}"), Vec::from_iter(rand::random_iter().take(500_000))).await.unwrap();
+    }
+    writer.wait_for_key("bulk/47").await;
+    wait_until("the stalled output is in the spool", async || {
+        cluster.read_metric(leader, "spool_bytes").await > 0
+            && cluster.read_metric(leader, "bulk_bytes").await < MAX_BULK_BYTES * 3 / 4
+    })
+    .await;
+    let credentials = cluster.issue_credentials(household, homestate_core::DeviceId(1), 0);
+    let address = &cluster.get_node(leader).device_address;
+    let mut client = Client::connect_with_backlog(address, &credentials, build_small_frames(10)).await;
+    assert_eq!(wait_for_response(&mut client, 9).await, Ok(()));
+    cluster.connect(leader, busy_household, 3).await.put("admitted", vec![7; 100_000]).await.unwrap();
+    stalled.wait_for_key("admitted").await;
 }

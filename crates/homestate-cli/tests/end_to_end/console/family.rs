@@ -231,3 +231,27 @@ fn console_erases_only_after_the_name_is_typed() {
     phone.call(&["sync"]);
     assert_eq!([phone.get_values("health/1"), phone.get_values("home/1")], [vec![], vec!["text"]]);
 }
+
+/// `click_element` repeats a click that a render has dropped, so no other test notices a needlessly disabled button.
+#[test]
+#[ignore = "needs Chromium and chromedriver"]
+fn console_disables_no_button_that_a_render_leaves_in_place() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    laptop.call(&["put", "note/a", "first value"]);
+    let _daemon = laptop.start_daemon(&["--offline"]);
+    let browser = Browser::open_console(&laptop);
+    browser.click_element("//a[. = 'Memory']");
+    browser.wait_for_text("items", "first value");
+    let button = "document.querySelector('#items button[data-subject]')";
+    wait_until("the button is enabled", || {
+        browser.evaluate(&format!("{button}.hasAttribute('aria-disabled')")) == false
+    });
+    browser.evaluate(&format!(
+        "(window.button = {button}, window.changeCount = 0,
+            new MutationObserver(() => changeCount++).observe(button, {{ attributeFilter: ['aria-disabled'] }}), 0)"
+    ));
+    laptop.call(&["put", "note/b", "second value"]);
+    browser.wait_for_text("items", "second value");
+    assert_eq!(browser.evaluate("[button.isConnected, changeCount]"), json!([true, 0]));
+}

@@ -313,6 +313,16 @@ fn a_later_read_that_is_not_printed_whole_allows_no_overwrite() {
 
 #[test]
 fn a_held_action_of_the_service_supersedes_a_commit_before_any_number_of_refusals() {
+    check_service_backlog(false);
+}
+
+#[test]
+fn a_repeated_held_action_of_the_service_supersedes_a_commit_before_any_number_of_refusals() {
+    check_service_backlog(true);
+}
+
+/// With `is_repeated`, the service polls the last action by submitting it again.
+fn check_service_backlog(is_repeated: bool) {
     let fixture = Fixture::start();
     let ([phone], service) = (fixture.join_owners(["phone"]), build_client(&fixture, 0, &fixture.household));
     let token = service.post("get", json!({ "key": "rule" }))["token"].take();
@@ -327,8 +337,10 @@ fn a_held_action_of_the_service_supersedes_a_commit_before_any_number_of_refusal
     assert_eq!(submit_action(256).0, 503);
     service.post("put", json!({ "key": "rule", "value": "changed" }));
     sync_devices(&[&phone]);
-    // A repeated submission could commit ahead of the earlier actions.
-    let read_state = || service.post("action/status", json!({ "request_id": "255" }))["state"].take();
+    let read_state = || match is_repeated {
+        true => submit_action(255).1["state"].take(),
+        false => service.post("action/status", json!({ "request_id": "255" }))["state"].take(),
+    };
     wait_until("the last action commits", || read_state() == "committed");
     sync_devices(&[&phone]);
     assert_eq!(phone.get_values("seat"), ["255"]);

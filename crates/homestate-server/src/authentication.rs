@@ -208,7 +208,7 @@ pub(crate) fn check_repeated_response(response: Response) -> NodeResult<Response
 fn is_served_without_quorum(method: &Method, route: &str) -> bool {
     match route {
         "/cluster" | "/archive" => method == Method::GET,
-        "/node" | "/backups/list" | "/backups/verify" => true,
+        "/node" | "/backups/list" | "/backups/verify" | "/restores/credentials" => true,
         route => route.starts_with("/node/"),
     }
 }

@@ -42,6 +42,7 @@ type Records = BTreeMap<String, Vec<u8>>;
 
 /// The last backup's settings stand in for damaged ones. The restore itself reports damage and an empty location.
 pub async fn read_stored_credentials(
+    State(node): State<Arc<Node>>,
     JsonBody(BackupLocation { location }): JsonBody<BackupLocation>,
 ) -> NodeResult<Json<StoredCredentials>> {
     let repository = open_responsive_repository(&location).await?;
@@ -52,7 +53,7 @@ pub async fn read_stored_credentials(
             result => system::decode_value::<ClusterState>(&result?.0.cluster_state)?,
         },
     };
-    state.describe_credentials().map(Json)
+    state.describe_credentials(&node).map(Json)
 }
 
 /// Gives the cluster the backup's shards and, for a whole restore, an archive and the settings that it lacks.

@@ -102,13 +102,13 @@ impl ClusterState {
         decode_record(&self.records, api.get_token_file()).map(|TokensRecord(hashes)| hashes)
     }
 
-    pub fn describe_credentials(&self) -> NodeResult<StoredCredentials> {
+    pub fn describe_credentials(&self, node: &Node) -> NodeResult<StoredCredentials> {
         Ok(StoredCredentials {
             admin_tokens: self.get_token_hashes(Api::Admin),
             service_tokens: self.get_token_hashes(Api::Service),
             trust_root: self.get_trust_root(),
             sealed_directory: self.get_sealed_directory(),
-            revoked_nodes: list_revoked_nodes(&self.records)?,
+            revoked_nodes: list_revoked_nodes(node, &self.records)?,
             is_from_earlier_release: !has_setting_versions(&self.records),
         })
     }

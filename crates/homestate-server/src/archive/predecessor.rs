@@ -27,6 +27,14 @@ struct Deployment {
 
 impl SystemValue for Deployment {}
 
+impl Deployment {
+    /// Reports whether both have the same initial nodes. Only call it for deployments of one authority.
+    fn has_same_origin(&self, other: &Self) -> bool {
+        self.initial_nodes == other.initial_nodes
+            && self.successor_id.zip(other.successor_id).is_none_or(|(own, other)| own == other)
+    }
+}
+
 /// The highest generation with which each reissued node has run.
 #[derive(Serialize, Deserialize)]
 struct NodeGenerations(BTreeMap<NodeId, u64>);
@@ -56,8 +64,11 @@ pub(super) fn encode_node_records(node: &Node, map: &ClusterMap) -> NodeResult<[
     ])
 }
 
-pub(super) fn list_revoked_nodes(records: &Records) -> NodeResult<BTreeSet<NodeId>> {
-    Ok(decode_deployment(records)?.map(|stored| stored.revoked_nodes).unwrap_or_default())
+/// Returns none if `records` are those of another deployment, such as a successor, which revokes every node of this one.
+pub(super) fn list_revoked_nodes(node: &Node, records: &Records) -> NodeResult<BTreeSet<NodeId>> {
+    let own = describe_deployment(node, &node.consensus.get_cluster_map());
+    let is_own = |stored: &Deployment| stored.node_issuer_key == own.node_issuer_key && stored.has_same_origin(&own);
+    Ok(decode_deployment(records)?.filter(is_own).map(|stored| stored.revoked_nodes).unwrap_or_default())
 }
 
 /// Makes the cluster refuse each node credential that a stored state's `records` list as revoked or reissued. Both
@@ -88,8 +99,7 @@ pub(crate) async fn succeed_cluster(node: &Node, records: &Records) -> NodeResul
     if previous.node_issuer_key != own.node_issuer_key {
         return Ok(());
     }
-    let is_successor = previous.initial_nodes != own.initial_nodes
-        || previous.successor_id.zip(own.successor_id).is_some_and(|(previous, own)| previous != own);
+    let is_successor = !previous.has_same_origin(&own);
     let mut used_ids = previous.revoked_nodes;
     used_ids.extend(previous.members.iter().filter(|_| is_successor));
     // Before the refusal, so that the nodes which replace the refused ones get higher ids.

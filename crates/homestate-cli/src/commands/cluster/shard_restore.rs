@@ -40,7 +40,7 @@ pub(super) async fn restore_stalled_shards(directory: &ClusterDirectory, args: &
     // No group is recreated on a revoked node. An unreadable location must not prevent the recreation of the metadata
     // group, which the commands that give up the archive need.
     let mut stored = None;
-    if let Some(location) = location.as_ref().filter(|_| stalled_shards.contains(&METADATA_SHARD)) {
+    if let Some(location) = location.as_ref().filter(|_| !stalled_shards.is_empty()) {
         stored = read_stored_credentials(&client.clone().with_retry_timeout(ELECTION_TIMEOUT), location).await.ok();
     }
     let archived_revocations = stored.as_ref().map(|stored| stored.revoked_nodes.clone()).unwrap_or_default();

@@ -4,6 +4,8 @@ use homestate_server::credentials::TokenHash;
 
 use super::{super::commands::read_token, *};
 
+const CREDENTIALS_PATH: &str = "/v1/admin/restores/credentials";
+
 fn copy_directory(source: &Path, destination: &Path) {
     assert!(std::process::Command::new("cp").arg("-aT").args([source, destination]).status().unwrap().success());
 }
@@ -104,6 +106,13 @@ async fn shard_restore_refuses_the_nodes_that_only_the_archive_shows_as_revoked_
     erase_disks(&mut cluster, &[1]);
     cluster.processes.start_node(3).unwrap();
     wait_until("node 3 answers", async || cluster.admin.get_node_status(3).await.is_ok()).await;
+    // The command reads the revocations before any group has a quorum.
+    let stored: Value =
+        cluster.admin.call(Method::POST, CREDENTIALS_PATH, &json!({"location": location.path})).await.unwrap();
+    assert_eq!(stored["revoked_nodes"], json!([4]));
+    let outdated_directory = copy_with_untracked_credential(&cluster, "service.token");
+    expect_refusal("cluster restore --stalled-shards --reset-credentials", outdated_directory.path(), "may be revoked")
+        .await;
     expect_success("cluster restore --stalled-shards", cluster.get_path()).await;
     let configuration = cluster.admin.get_configuration().await.unwrap();
     assert_eq!((configuration.revoked_nodes, configuration.node_generations), (vec![4], generations));
@@ -118,4 +127,17 @@ async fn revocation_of_a_node_applies_and_fails_while_the_archive_lacks_it() {
     assert_eq!(cluster.admin.exclude_node(3).get_configuration().await.unwrap().revoked_nodes, [3]);
     location.mount();
     wait_for_success(&cluster, "cluster revoke-node --node 3 --force").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn location_of_a_successor_revokes_no_node_of_its_predecessor() {
+    let (cluster, [first, second]) = (start_single_shard().await, [(); 2].map(|()| Location::create()));
+    first.back_up(&cluster).await;
+    let successor = cluster.start_successor().await;
+    run_at(&successor, &format!("restore --new-lineage --archive {}", second.path.display()), &first).await;
+    for (reader, expected_nodes) in [(&cluster, json!([])), (&successor, json!([1, 2, 3]))] {
+        let stored: Value =
+            reader.admin.call(Method::POST, CREDENTIALS_PATH, &json!({"location": second.path})).await.unwrap();
+        assert_eq!(stored["revoked_nodes"], expected_nodes);
+    }
 }

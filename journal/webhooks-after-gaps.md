@@ -46,6 +46,7 @@ It did find webhooks that were wrongly `unknown`. A request leaves with the `Hel
 | The cloud's answer | Result |
 |---|---|
 | `UnknownHousehold` or a denial, such as that of a leaf which must wait for reports | The session no longer counts, while its process runs |
-| `Unavailable`, as from a node that awaits its restore | It still counts, because a leader that has lost its term answers the same. This is a [known issue](../README.md#known-issues), and the usual case for a daemon |
+| `NotEvaluated`, from a node that finds no leader or awaits its restore | [The same](bugs/refused-session-drops-webhook.md) |
+| `Unavailable`, `Overloaded`, or none | It still counts, because a leader with a commit in flight can answer the same |
 
-The second needs a distinct answer in the protocol, or a round trip before each webhook action of a reconnect.
+The last needs a round trip before each webhook action of a reconnect.

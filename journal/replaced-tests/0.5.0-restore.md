@@ -10,3 +10,6 @@
 | The record audit | It excused 401 and 404 between a bootstrap and its restore | It excuses neither | That cluster answers 503 |
 | `late_start_of_a_restore_replaces_no_later_archive` | An emptied cluster backed up at once | It first runs `bootstrap --without-restore` | A cluster that awaits its restore is closed |
 | `test_restore_keeps_the_settings_and_the_writes_that_only_a_device_had`, and the audit's restore with a waiver | JWTs worked at once after `--new-lineage` | They get 401, and the same assertions follow `set-auth` | A passive location may lack a revocation |
+
+`sessions.rs` expected the close reason `Unavailable` for the restarted sessions of an isolated leader, and now expects `NotEvaluated`, which
+[replaces it](../bugs/refused-session-drops-webhook.md) there. `full_disk.rs`, which accepts a close or no reply, accepts both reasons.

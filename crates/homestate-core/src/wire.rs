@@ -354,6 +354,9 @@ pub enum CloseReason {
     /// A device that has something to send need not wait for `retry_after_ms`.
     #[error("the server is at its connection limit, and has given this device's connection to another")]
     Evicted { retry_after_ms: u64 },
+    /// As `Unavailable`, from a node that has given no input of this session to an authority.
+    #[error("the household has no reachable leader")]
+    NotEvaluated,
 }
 
 impl crate::system::SystemValue for Vec<ReuploadActor> {}

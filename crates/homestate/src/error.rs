@@ -93,7 +93,7 @@ pub enum Error {
     Suspended,
     /// The other side ended the session.
     #[error(transparent)]
-    Closed(#[from] CloseReason),
+    Closed(CloseReason),
     /// The operation may still take effect.
     #[error("{operation} timed out after {timeout_ms} ms: {cause}")]
     Timeout {
@@ -104,6 +104,13 @@ pub enum Error {
         /// A description for people.
         cause: String,
     },
+}
+
+impl From<CloseReason> for Error {
+    /// Only the actions of the ended session distinguish the two kinds of unavailability.
+    fn from(reason: CloseReason) -> Self {
+        Self::Closed(if reason == CloseReason::NotEvaluated { CloseReason::Unavailable } else { reason })
+    }
 }
 
 impl Error {

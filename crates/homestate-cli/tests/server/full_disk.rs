@@ -52,7 +52,10 @@ async fn full_disks_on_every_node_confirm_no_write_and_lose_none() {
     (1..=3).for_each(|node| set_disk_full(&cluster, node, true));
     // No reply is the expected result, so a slow machine cannot fail this.
     let result = tokio::time::timeout(std::time::Duration::from_secs(2), client.put("unconfirmed", "value")).await;
-    assert!(matches!(result, Err(_) | Ok(Err(Some(CloseReason::Unavailable)))), "{result:?}");
+    assert!(
+        matches!(result, Err(_) | Ok(Err(Some(CloseReason::Unavailable | CloseReason::NotEvaluated)))),
+        "{result:?}"
+    );
     assert_eq!(cluster.processes.reap_exited().unwrap(), []);
 
     (1..=3).for_each(|node| set_disk_full(&cluster, node, false));

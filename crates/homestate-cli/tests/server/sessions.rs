@@ -75,8 +75,8 @@ async fn isolated_leader_confirms_nothing_and_closes_its_sessions() {
     let controls =
         TestControls { blocked_peers: (1..=3).filter(|node| *node != leader).collect(), ..Default::default() };
     cluster.admin.set_test_controls(leader, &controls).await.unwrap();
-    assert_eq!(writer.put("during", "value").await, Err(Some(CloseReason::Unavailable)));
-    assert_eq!(idle.wait_for_close().await, Some(CloseReason::Unavailable));
+    assert_eq!(writer.put("during", "value").await, Err(Some(CloseReason::NotEvaluated)));
+    assert_eq!(idle.wait_for_close().await, Some(CloseReason::NotEvaluated));
     wait_until("the health check fails", async || cluster.send_http_get(leader, "/healthz", None).await.0 == 503).await;
 }
 

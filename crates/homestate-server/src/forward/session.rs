@@ -60,7 +60,7 @@ pub(crate) async fn route_session(node: Arc<Node>, identity: DeviceIdentity, mut
             node.http_forwarder.port_probes.start_probe(&node, leader.node);
         }
     }
-    connection.close(Some(CloseReason::Unavailable)).await;
+    connection.close(Some(CloseReason::NotEvaluated)).await;
 }
 
 /// Serves a session that another node relays. It is never forwarded again.
@@ -100,7 +100,7 @@ fn open_session(node: &Arc<Node>, identity: DeviceIdentity, connection: Box<Conn
         Ok(()) if node.is_drill() => Some(CloseReason::Unavailable),
         Ok(()) => node.storage.is_deleted(household).then_some(CloseReason::HouseholdDeleted),
         Err(_) if node.awaits_restore() => Some(CloseReason::UnknownHousehold),
-        Err(_) => Some(CloseReason::Unavailable),
+        Err(_) => Some(CloseReason::NotEvaluated),
     };
     if refusal.is_some() && node.get_led_term(household.shard).is_some() {
         node.executor.spawn(connection.close(refusal)).detach();

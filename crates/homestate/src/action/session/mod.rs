@@ -287,7 +287,11 @@ impl ActionSession {
             Event::Rewound { .. } => (self.waiting, self.full_answers) = Default::default(),
             Event::Closed(CloseReason::DeviceRemoved) => self.is_removed = true,
             // `Unavailable` is no refusal: a leader can lose its term with a `Welcome` and a commit in flight.
-            Event::Closed(CloseReason::UnknownHousehold | CloseReason::Failed(core::Error::PermissionDenied(_))) => {
+            Event::Closed(
+                CloseReason::NotEvaluated
+                | CloseReason::UnknownHousehold
+                | CloseReason::Failed(core::Error::PermissionDenied(_)),
+            ) => {
                 self.is_refused = self.connection_token.is_none();
             }
             _ => {}

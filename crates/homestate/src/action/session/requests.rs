@@ -152,6 +152,9 @@ impl ActionSession {
         let (mut take_slot, groups) =
             (self.get_unreserved_capacity(step, entries), SendableGroups::collect(step, entries));
         let mut filter = RepetitionFilter::new(cursor_position, self.welcomed_head, self.in_flight.len(), is_held);
+        // A session that ends unanswered would void the proof that no gate has such an action. The others keep their order.
+        let awaits_welcome = self.connection_token.is_none()
+            && entries.iter().any(|entry| entry.progress.is_unstored && entry.is_held());
         for is_live in [true, false] {
             let in_flight = self.in_flight.values().filter(|request| request.is_live == is_live);
             let mut byte_count: usize = in_flight.clone().map(|request| request.byte_count).sum();
@@ -165,7 +168,7 @@ impl ActionSession {
             let (mut indexes, mut deferred_indexes) = ((0..entries.len()).map(|index| (index, false)), VecDeque::new());
             while let Some((index, is_deferred)) = indexes.next().or_else(|| deferred_indexes.pop_front()) {
                 let entry = &mut entries[index];
-                if entry.is_live != is_live {
+                if entry.is_live != is_live || (awaits_welcome && entry.get_send_deadline_ms().is_none()) {
                     continue;
                 }
                 if free_count == 0 || (!is_live && !self.backlog_window.check_room(byte_count)) {

@@ -95,6 +95,42 @@ fn webhook_that_first_leaves_its_device_after_the_restore_is_sent() {
     assert_eq!(start_webhook(&mut world, "resent", get_device_id(LAPTOP)), SENT);
 }
 
+/// Runs a session of the laptop of which no message reaches the gate. It ends with `reason`, or without an answer.
+fn run_unevaluated_session(world: &mut World, reason: Option<homestate::CloseReason>) {
+    let (store, mut exchange) = (world.get_store(LAPTOP), homestate::Exchange::for_cloud());
+    assert!(exchange.run_step(store, Vec::new(), usize::MAX).error.is_none());
+    if let Some(reason) = reason {
+        let error = exchange.run_step(store, vec![homestate_core::wire::Message::Close(reason)], usize::MAX).error;
+        assert!(matches!(error, Some(homestate::Error::Closed(homestate::CloseReason::Unavailable))), "{error:?}");
+    }
+}
+
+#[test]
+fn webhook_is_sent_only_if_a_node_has_proved_that_it_evaluated_no_request() {
+    use homestate::CloseReason::{NotEvaluated, Unavailable};
+    for (reasons, expected) in [
+        ([Some(NotEvaluated), Some(NotEvaluated)], SENT),
+        ([Some(NotEvaluated), None], SENT),
+        ([Some(Unavailable), Some(NotEvaluated)], UNKNOWN),
+        ([None, Some(NotEvaluated)], UNKNOWN),
+    ] {
+        let (mut world, backup) = create_world();
+        world.submit(LAPTOP, build_webhook("single"));
+        let group = ActionGroup { group_id: "trip".to_owned(), actions: ["flight", "hotel"].map(build_webhook).into() };
+        world.get_store(LAPTOP).submit_group(group).unwrap();
+        for reason in reasons.clone() {
+            run_unevaluated_session(&mut world, reason);
+            world.restart_device(LAPTOP);
+        }
+        world.restore_snapshot(backup);
+        (0..2).for_each(|_| world.sync_all());
+        for request_id in ["single", "flight"] {
+            let result = start_webhook(&mut world, request_id, get_device_id(LAPTOP));
+            assert_eq!(result, expected, "{request_id} after {reasons:?}");
+        }
+    }
+}
+
 /// Returns a held household whose gate has had no slot for the laptop's webhooks `single`, `flight` and `hotel`.
 fn create_world_with_full_gate() -> World {
     let (mut world, backup) = create_world();

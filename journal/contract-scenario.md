@@ -15,3 +15,9 @@ scenario of its own: one authority, two stores, and a second log that is never c
 | Decided against the policy for the current role | 5 | `demoted-member-keeps-role-for-held-action` |
 
 With the fixes 300 seeds pass. It has no device effects, no `writes_on_success` and no faults.
+
+## The testers' second checker
+
+Of 20 runs of 120 s with the new seeds 9301 to 9320, on a development build of 01db678d's changes, 19 reported nothing. In seed 9312 the service's feed showed the write of
+its own action while the answer waited for the archive, and a restore then lost both. The retry was refused as stale. [The manual](../docs/restore.md) allows a change
+to be visible before its answer, and that checker has no window for it.

@@ -15,6 +15,9 @@
 **Siblings.** The leaf's own write and a relayed one, a value of the service or of a device, a value that is itself unsent, and a chain of
 forbidden writes. A relayed write whose value its author has dropped is now copied too, because only it names the hidden value.
 
+The records of copies also precede the unsent writes. Otherwise the overwrite of a copy left its original, which a full replica had returned after
+a second restore (seed 4500000190 on d694709b, and `unsent_overwrite_of_a_copy_replaces_the_original_that_a_second_restore_returns`).
+
 **Test.** `leaf_returns_the_value_that_a_forbidden_unsent_write_hides` has 32 cases. It failed before each of the last two parts.
 
-**Cost.** One more pass over the staged batches. An upload with a forbidden write checks for copies.
+**Cost.** Two more passes over the staged batches. An upload with a forbidden write checks for copies.

@@ -33,5 +33,6 @@ and from 2700002000 with `--all-features --add-kinds leaves,erasure,archive-gap,
 | Seed | On | Finding |
 |---|---|---|
 | 4600000785 | fcb0fa23 | Probably the checker. An old cluster accepted a write after the restore, and its only store was replaced. A leaf returned a later write, so the checker requires the first. No `WriteLost` names it |
-| 4600000993 | fcb0fa23 | Probably the product, rank 2. A leaf had unsubscribed from its write, so the log lists that as skipped. One store returned a copy. Another had seen the original overwritten, and its report does not retire the copy of a skipped write, which stays as a conflict |
+| 4600000993 | fcb0fa23 | Product, rank 2: `known_issue_copy_of_a_dropped_write_outlasts_the_report_of_its_overwrite`. A leaf had unsubscribed from its write, so the log lists that as skipped. One store returned a copy. Another had seen the original overwritten, and its report does not retire the copy of a skipped write, which stays as a conflict |
 | 2700002604 | ba8cea29 | Probably the checker. A repair with an incomplete and empty list of losses saved two writes again. The checker allows new versions only after a listed loss |
+| 4600000080 | d694709b | Probably the checker. A gap lost a delete and its overwrite, and their only store was replaced. The history has `WriteLost` for both, and the checker still requires the delete |

@@ -43,21 +43,24 @@ enum Pass {
     ReceivedWrites,
     /// The cloud's writes that supersede nothing. Each may be a marker that the earlier passes have added again.
     PossibleMarkers,
+    /// The other records of [`is_reported_record`]. A later write needs them to supersede the original of a copy.
+    CopyRecords,
     /// A damaged leaf's other writes, whose order is unknown.
     SalvagedWrites,
     /// The writes that had no position, in the leaf's order. A rule may forbid one, so it follows each value that it supersedes.
     PendingWrites,
-    /// Those of [`is_reported_record`]. An erasure would flag the values that followed it, so it follows all values.
+    /// The records of erasures. An erasure would flag the values that followed it, so it follows all values.
     Records,
     /// The log takes no write as superseded that arrives after its successor, or whose direct successor is lost.
     Retirements,
 }
 
 impl Pass {
-    const ALL: [Self; 7] = [
+    const ALL: [Self; 8] = [
         Self::OwnWrites,
         Self::ReceivedWrites,
         Self::PossibleMarkers,
+        Self::CopyRecords,
         Self::SalvagedWrites,
         Self::PendingWrites,
         Self::Records,
@@ -212,8 +215,10 @@ impl LeafMerge {
             }
         } else if !self.reports.iter().any(|other| is_of_device(other) && other.was_positioned(header.version)) {
             Pass::PendingWrites
-        } else if is_reported_record(header.key) {
+        } else if header.key.starts_with(erasure::RECORD_PREFIX) {
             Pass::Records
+        } else if is_reported_record(header.key) {
+            Pass::CopyRecords
         } else if header.device == DeviceId::CLOUD && header.supersedes.is_empty() && !is_system_key(header.key) {
             Pass::PossibleMarkers
         } else {
@@ -295,11 +300,11 @@ impl LeafMerge {
             (get_seen(overlay, &batch.versions.iter_last_versions().collect())?, SkippedWrites::load(overlay)?);
         let (mut selected, mut copied_versions, mut predecessors) = (BatchBuilder::default(), Vec::new(), Vec::new());
         let (erasures, mut substitute_markers) = (ReportErasures::load(overlay, report)?, Vec::new());
-        let mut returned_writes = Vec::new();
+        let (mut returned_writes, is_record) = (Vec::new(), matches!(pass, Pass::CopyRecords | Pass::Records));
         batch.visit_writes(|entry, value| {
             let header @ WriteHeader { version, key, .. } = &entry.header;
             if !is_selected(header)
-                || (matches!(pass, Pass::ReceivedWrites | Pass::PossibleMarkers | Pass::Records)
+                || (matches!(pass, Pass::ReceivedWrites | Pass::PossibleMarkers | Pass::CopyRecords | Pass::Records)
                     && self.is_obsolete(overlay, report, &erasures, (header, value), &mut substitute_markers)?)
             {
                 return Ok(());
@@ -324,14 +329,14 @@ impl LeafMerge {
             } else if self.limit.is_some()
                 || report.staged.extent.is_none()
                 || (header.operation == Operation::Retire && header.supersedes.is_empty())
-                || (is_system_key(key) && pass != Pass::Records)
+                || (is_system_key(key) && !is_record)
             {
                 // It is left to its author, or to the merge that takes all.
                 return Ok(());
             } else if !has_copy && overlay.get_highest_sequence(copy.version.actor)? == 0 {
                 seen.insert(copy.version);
                 selected.push(&copy, value);
-                copied_versions.extend((pass != Pass::Records).then_some(*version));
+                copied_versions.extend((!is_record).then_some(*version));
             }
             returned_writes.extend(
                 (pass == Pass::ReceivedWrites && report.is_gate_write(header)).then_some(ReturnedWrite(*version)),

@@ -545,3 +545,25 @@ fn known_issue_copy_of_a_dropped_write_outlasts_the_report_of_its_overwrite() {
     run_sessions(&mut world, &[WATCH, WATCH, LAPTOP, PHONE, LAPTOP]);
     assert_eq!(read_values(&world, LAPTOP, "note/a"), ["third"], "the overwritten value has returned");
 }
+
+#[test]
+fn unsent_overwrite_of_a_copy_replaces_the_original_that_a_second_restore_returns() {
+    for is_forbidden in [false, true] {
+        let mut world = create_unheld_world();
+        let backup = world.log.clone();
+        world.put_from_cloud("note/a", "outside the subscription");
+        world.put_from_cloud("rule/seat", "window");
+        [WATCH, PHONE].into_iter().for_each(|index| world.sync(index));
+        restore_backup(&mut world, backup.clone());
+        world.send_as_operator(OVERRIDE).unwrap();
+        run_sessions(&mut world, &[WATCH, WATCH]);
+        put(&world, WATCH, "rule/seat", "aisle");
+        restore_backup(&mut world, backup);
+        if is_forbidden {
+            let policy = serde_json::from_str(r#"{"writers": {"rule/": {"roles": ["owner"]}}}"#).unwrap();
+            world.send_request(core::contract::Request::SetPolicy(policy)).unwrap();
+        }
+        run_sessions(&mut world, &[PHONE, LAPTOP, WATCH].repeat(3));
+        assert_everywhere(&world, "rule/seat", &["aisle", "window"][..=usize::from(is_forbidden)]);
+    }
+}

@@ -9,7 +9,6 @@ known issues, and `../bugs/` the limits of each fix.
 - A metadata leader of fd4c218 counts `added_shards` toward its 64 KiB of records, so thousands of unstarted shards could make it refuse a setting. Two runs with 2,500 beside a dead node refused none, but did not establish which node led.
 
 ## Backup and restore
-- A conflict can have a replaced value twice if both the lost and the restored log have flagged a forbidden write, and its author has since overwritten that (1 of 6 orders of the reports, on the real programs). Nothing is lost, the flag is right, and the replicas agree.
 - A household that is held at the archive's end is restored with its overwritten writes, which can fill a disk. The lost cluster kept those of the hold too, so this needs a hold that began without a restore.
 - One run of five lacked a new shard's backup after 8 s. In 40 later additions to a directory, each had one within 0.1 s of the command.
 - Seen, not traced: one export under S3 faults omitted a delete, and [two causes that fit](../bugs/export-trusts-deposed-leader.md) are fixed.
@@ -25,7 +24,6 @@ known issues, and `../bugs/` the limits of each fix.
 - An unsent write that follows a destroyed one [sets `contested` needlessly](../bugs/write-after-destroyed-one-contests-seen-commit.md) if its key is not among the last 2,048.
 - A kill [between its release and the socket](../bugs/crash-holds-unsent-refuse-action.md) leaves an unsent action with `on_unavailable: refuse` held.
 - Two shard restores at once, on two sides of a partition, [restore two groups](../bugs/paused-metadata-voter-fences-repeated-restore.md). With an archive only the later one confirmed service writes and sent webhooks, on the real programs. The earlier one still served stale reads.
-- Seen in random histories, not traced: `contested` differs after repairs between two restores, and the order of reports decides whether a marker is duplicated.
 - A repeated delete that first arrives in a repair, of a version that was superseded twice, can set `contested` needlessly.
 
 ## Seen in the simulator

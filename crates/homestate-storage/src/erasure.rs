@@ -35,7 +35,10 @@ impl Storage {
     pub fn reclaim_retired_writes(&self, id: HouseholdId) -> crate::Result<()> {
         self.node.flush()?;
         let household = self.with_shard(id.shard, |shard| shard.households.get(&id).cloned());
-        let result = household.map_or(Ok(()), |household| self.node.maintain_household(&household, Job::Reclaim));
+        let result = household.map_or(Ok(()), |household| {
+            self.node.reclaim_long_tail(&household)?;
+            self.node.maintain_household(&household, Job::Reclaim)
+        });
         self.checkpoint().and(result)
     }
 

@@ -57,9 +57,6 @@ impl Job {
 
 impl Node {
     pub(crate) fn maintain_household(&self, household: &Arc<Household>, job: Job) -> Result<()> {
-        if job == Job::Reclaim {
-            self.reclaim_long_tail(household)?;
-        }
         self.compact_without(household, job, RoaringTreemap::new())
     }
 

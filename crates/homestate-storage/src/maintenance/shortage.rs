@@ -23,8 +23,8 @@ pub(super) fn count_prefix_files(log: &LogState, max_bytes: u64) -> usize {
 
 impl Node {
     /// Reclaims the oldest files of a tail whose one run may not fit, until that of the rest does. Each frees the space for
-    /// the next.
-    pub(super) fn reclaim_long_tail(&self, household: &Arc<Household>) -> Result<()> {
+    /// the next only if it has retirements, so call it only during an erasure.
+    pub(crate) fn reclaim_long_tail(&self, household: &Arc<Household>) -> Result<()> {
         // Appends add further files meanwhile.
         let file_count = household.state.lock().written.tail.len();
         for _ in 0..file_count {

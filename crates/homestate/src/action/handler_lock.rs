@@ -90,6 +90,7 @@ mod tests {
         let lock = HandlerLock::acquire_existing(directory, "pay").unwrap();
         assert!(!HandlerLock::revoke(directory, "pay") && path.exists());
         lock.get_file().unlock().unwrap();
+        drop(lock);
         assert!(HandlerLock::revoke(directory, "pay"));
         let error = HandlerLock::acquire_existing(directory, "pay").err().unwrap();
         assert_eq!(error.kind(), io::ErrorKind::NotFound);

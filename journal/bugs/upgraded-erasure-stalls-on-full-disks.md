@@ -11,10 +11,11 @@ file may take only half of the free space.
 compaction after it frees as much.
 
 **Failed attempt.** The higher limit alone passed 3 of 5 runs. In the traced failure the followers' run still did not fit, and they filled their disks.
-With both changes 3 of 3 runs passed (test profile, a loaded machine).
+With both changes 6 of 6 runs passed (test profile, a loaded machine).
 
 At first every reclaim took the tail in parts. The setup of `erase-fills-disks-and-stops-shard`, which writes up to the reserve, then failed in 3 of 5 runs,
-against 0 of 3 without the change. The likely cause is that indexing puts only takes space.
+against 0 of 3 without the change. Indexing puts only takes space, so the parts are now limited to erasures. That setup
+still failed in 1 of 3 runs, so it may depend on timing alone: its items and their index exceed the space above the reserve.
 
 **Siblings.** A long tail of ordinary deletes gets only the higher limit. The run of one tail file, which has about 64 MiB, must still fit. The leader still continues at
 1 MiB a second while a follower cannot reclaim.

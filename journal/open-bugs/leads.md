@@ -17,7 +17,7 @@ known issues, and `../bugs/` the limits of each fix.
 ## Remainders of fixes
 - The daemon's `action/changes` returns every changed action in one response.
 - A household that is being erased takes no input, so its sessions' uploads stay charged against `admission.max_bulk_bytes` until the erasure ends.
-- If a forbidden write arrives before an owner's concurrent put or delete, the value that both replaced stays beside them, flagged, as `writers` documents. In the opposite order a forbidden put gets a needless delete marker. In all eight cases on the real programs nothing was lost, and the replicas agreed.
+- A forbidden put that arrives after an owner's concurrent write gets a needless delete marker. The item is in conflict in any case.
 - A lost policy's flag [can outlast](../bugs/flag-outlasts-late-relaxation.md) the report of its relaxation after a reported purge, or on a key with another forbidden write.
 - An fd4c218 relay still [withholds the value](../bugs/fd4c218-relay-drops-replaced-value.md) that a forbidden write replaced, if an earlier release saved that write.
 - If damage hides which puts were live, a repaired store's report [keeps a repeated put](../bugs/repaired-report-drops-repetition.md) as a conflict.

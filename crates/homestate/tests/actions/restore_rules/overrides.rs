@@ -207,3 +207,31 @@ fn restores_contest_no_commit_whose_reads_nobody_has_written() {
     }
     assert_eq!(contested, []);
 }
+
+#[test]
+fn retry_of_a_commit_that_only_the_guard_lists_is_never_refused() {
+    for end in ["override", "cancellation", "expiry"] {
+        let mut world = ArchivedWorld::create();
+        let backup = world.take_backup(PHONE);
+        let action = Action { expires_in_s: Some(60), executor: Executor::Device, ..Action::new("trip", "book") };
+        assert_eq!(world.submit_and_sync(PHONE, action.clone()).outcome, Some(Outcome::Succeeded));
+        world.reopen_device(PHONE, Some(&backup));
+        world.submit(PHONE, action.clone());
+        world.restore();
+        world.authority.set_archive_progress(ArchiveProgress::Through(u64::MAX));
+        if end == "cancellation" {
+            world.get_store(PHONE).cancel_action("trip").unwrap();
+        }
+        (0..2).for_each(|_| world.sync(PHONE));
+        if end == "expiry" {
+            world.advance_time(61_000);
+        }
+        world.send_as_operator(OVERRIDE).unwrap();
+        world.sync_all();
+        let status = world.submit_and_sync(PHONE, action);
+        let reason = (end == "cancellation").then_some(Reason::NotCancelled);
+        assert_eq!((status.outcome, status.reason, world.effects.len()), (Some(Outcome::Unknown), reason, 1), "{end}");
+        let status = world.get_store(PHONE).report_outcome("trip", Outcome::Succeeded.into()).unwrap();
+        assert_eq!(status.outcome, Some(Outcome::Succeeded));
+    }
+}

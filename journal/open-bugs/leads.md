@@ -6,13 +6,11 @@ known issues, and `../bugs/` the limits of each fix.
 ## Cluster and nodes
 - Indexing and a list hold all of a household's unindexed keys in memory. Under CPU load those [exceeded a tail's 8 MiB](../bugs/export-keeps-keys-in-memory.md) several times over (seen with keys of 1,000 bytes).
 - Once a cluster stayed unhealthy for 60 s after a node's pause during `move-archive`. In 174 moves between directories under load, with pauses of 0.4 to 16 s, it was healthy within 0.3 s of their end.
-- A metadata leader of fd4c218 counts `added_shards` toward its 64 KiB of records, so thousands of unstarted shards could make it refuse a setting. Two runs with 2,500 beside a dead node refused none, but did not establish which node led.
 
 ## Backup and restore
 - A household that is held at the archive's end is restored with its overwritten writes, which can fill a disk. The lost cluster kept those of the hold too, so this needs a hold that began without a restore.
 - One run of five lacked a new shard's backup after 8 s. In 40 later additions to a directory, each had one within 0.1 s of the command.
 - Seen, not traced: one export under S3 faults omitted a delete, and [two causes that fit](../bugs/export-trusts-deposed-leader.md) are fixed.
-- Seen by a model tester while nodes of fd4c218 still ran, and not isolated: two stale exports, and a restore that lacked confirmed service writes.
 
 ## Remainders of fixes
 - The daemon's `action/changes` returns every changed action in one response.
@@ -22,7 +20,6 @@ known issues, and `../bugs/` the limits of each fix.
 - An fd4c218 relay still [withholds the value](../bugs/fd4c218-relay-drops-replaced-value.md) that a forbidden write replaced, if an earlier release saved that write.
 - If damage hides which puts were live, a repaired store's report [keeps a repeated put](../bugs/repaired-report-drops-repetition.md) as a conflict.
 - An unsent write that follows a destroyed one [sets `contested` needlessly](../bugs/write-after-destroyed-one-contests-seen-commit.md) if its key is not among the last 2,048.
-- A kill [between its release and the socket](../bugs/crash-holds-unsent-refuse-action.md) leaves an unsent action with `on_unavailable: refuse` held.
 - Two shard restores at once, on two sides of a partition, [restore two groups](../bugs/paused-metadata-voter-fences-repeated-restore.md). With an archive only the later one confirmed service writes and sent webhooks, on the real programs. The earlier one still served stale reads.
 - A repeated delete that first arrives in a repair, of a version that was superseded twice, can set `contested` needlessly.
 
@@ -37,5 +34,4 @@ A change can shift a seed's schedule. The [journal](../simulator.md#the-first-se
 - The simulator's kind `policy` has no overrides, removals, damaged stores or overwrites.
 - `../seeded-restore-bugs.patch` was not refreshed for today's code. The checks of copies, grants and pending effects were seeded by hand.
 - The backup model test drives the library, not the commands.
-- No fixture has the Raft, proxy or enrollment frames of version 2.
-- `../replaced-tests.md` lists the checks that are not yet as strict as they should be.
+- `../replaced-tests/0.5.0-audit.md` and `../replaced-tests.md` list the checks that are not yet as strict as they should be.

@@ -13,3 +13,12 @@
 
 `sessions.rs` expected the close reason `Unavailable` for the restarted sessions of an isolated leader, and now expects `NotEvaluated`, which
 [replaces it](../bugs/refused-session-drops-webhook.md) there. `full_disk.rs`, which accepts a close or no reply, accepts both reasons.
+
+## Second check
+
+Model-labelled, by a model that did not write the changes. It read the diffs since fcb0fa23.
+
+| Change | Verdict |
+|---|---|
+| `sessions.rs` | As strict: it requires one exact reason |
+| `full_disk.rs` | As strict on its promise, since neither reason confirms the write. It does not check which reason is right |

@@ -5,4 +5,4 @@
 - **Cause:** `find_awaited_lost_guard` read the device from the error of `get_status`, which [now succeeds](repair-ends-status-search-and-changes.md).
 - **Fix:** It reads the guard's `problem`, as `status` shows it.
 - **Siblings:** No other code of the simulator reads that error.
-- **Test:** None. No seed of about 2,800 reached that wait.
+- **Test:** None. No seed of about 4,200 reached that wait.

@@ -60,3 +60,14 @@ No second model has checked these changes.
 - K110: the fleet runner's drain still pings, which can end a stall on a live connection.
 - K111: the audit has no power loss, wrong clock, purge, S3, MCP, binding, upgraded data, `--accept-loss`, `scope delete` or JWKS URL.
 - K112: the three timed bounds are above their targets, and `RepairRestarts` allows a third restart after a delivery, as before.
+
+### What the narrowed checks found
+
+In about 4,200 seeds, most with chosen kinds of damage, copies, gaps and overrides:
+
+| Seed | Check | Finding |
+|---|---|---|
+| 5310000032 | K108 | [A repair does not resume an old watch](../open-bugs/repair-misses-write-under-old-commit.md). It is an expected failure |
+| 5620000000 | K109 | A concurrent put is not flagged if it precedes a leaf's report of the erasure, as [that fix](../bugs/leaf-drops-received-writes.md) had noted. `put_that_precedes_a_leafs_report_of_an_erasure_is_flagged` is an expected failure. No fix has been tried |
+| 5500000148, 5500000179, 5310000010 | Unchanged | A needless `contested`, from a regression that 44e9d17a has fixed |
+| 5600000142 | Unchanged | Two stores differ in one version's `read_position`. It has [no test](../open-bugs/without-tests.md) |

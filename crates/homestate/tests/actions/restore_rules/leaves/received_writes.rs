@@ -567,3 +567,32 @@ fn unsent_overwrite_of_a_copy_replaces_the_original_that_a_second_restore_return
         assert_everywhere(&world, "rule/seat", &["aisle", "window"][..=usize::from(is_forbidden)]);
     }
 }
+
+/// The laptop saves a put offline, and only the watch sees the erasure of its key before a restore loses that.
+fn is_put_flagged_beside_a_leafs_erasure(is_uploaded_first: bool) -> bool {
+    let mut world = create_unheld_world();
+    world.sync_all();
+    let backup = world.log.clone();
+    put(&world, LAPTOP, "rule/seat", "concurrent");
+    erase_from_cloud(&mut world, "rule/");
+    world.sync(WATCH);
+    restore_backup(&mut world, backup);
+    world.send_as_operator(OVERRIDE).unwrap();
+    run_sessions(&mut world, &if is_uploaded_first { [LAPTOP, WATCH] } else { [WATCH, LAPTOP] }.repeat(3));
+    world.sync(PHONE);
+    assert_eq!(read_values(&world, PHONE, "rule/seat"), ["concurrent"]);
+    world.get_store(PHONE).get("rule/seat").unwrap().item.is_conflict()
+}
+
+#[test]
+fn put_that_follows_a_leafs_report_of_an_erasure_is_flagged() {
+    assert!(is_put_flagged_beside_a_leafs_erasure(false));
+}
+
+/// Known issue, rank 2: A restore loses an erasure that only a leaf has seen. A concurrent put that reaches the cloud before
+/// that leaf's report stays without a conflict.
+#[test]
+#[should_panic(expected = "the put is not flagged")]
+fn put_that_precedes_a_leafs_report_of_an_erasure_is_flagged() {
+    assert!(is_put_flagged_beside_a_leafs_erasure(true), "the put is not flagged");
+}

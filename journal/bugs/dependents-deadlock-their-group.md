@@ -8,7 +8,7 @@
 
 **Fix.** `find_full_reply` (`contract/hold.rs`) gives such an action no slot. An action at the gate never needs another slot, so every dependency can finish.
 
-**Siblings.** Any dependency that needs a hold, and groups as dependents. Dependents that 0.4.0 or a restore hold has admitted keep their slots until they end.
+**Siblings.** Any dependency that needs a hold, and groups as dependents. [Restore holds and schedules](dependents-in-a-hold-deadlock-their-group.md).
 
 **Test.** `dependents_leave_the_slots_to_a_dependency_that_the_gate_lacks`.
 

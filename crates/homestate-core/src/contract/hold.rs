@@ -187,9 +187,9 @@ pub(super) fn find_full_reply(view: &mut dyn ItemView, holds: &[PlannedHold<'_>]
 fn find_full_cause(view: &mut dyn ItemView, holds: &[PlannedHold<'_>]) -> Result<Option<(Cause, usize)>> {
     let index = HoldIndex::load(view)?;
     let holds = Vec::from_iter(holds.iter().filter(|hold| index.get_entry(hold.id).is_none()));
-    let mut dependents = holds.iter().filter(|hold| hold.condition == Condition::Dependencies).peekable();
-    let has_dependent = dependents.peek().is_some();
-    for hold in dependents {
+    let has_dependent = holds.iter().any(|hold| hold.condition == Condition::Dependencies);
+    // A suspension and a schedule precede the check of the dependencies, and their entries outlast them.
+    for hold in &holds {
         if let Some(submission) = hold.submission
             && get_dependency_state(view, hold.id.device, &submission.extension.relations.depends_on)?
                 == DependencyState::Missing

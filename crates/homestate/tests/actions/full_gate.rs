@@ -203,6 +203,52 @@ fn dependents_leave_the_slots_to_a_dependency_that_the_gate_lacks() {
 }
 
 #[test]
+fn dependents_that_arrive_during_a_restore_hold_or_with_a_schedule_leave_the_slots_too() {
+    for is_scheduled in [false, true] {
+        let mut world = World::create();
+        if !is_scheduled {
+            world.restore_snapshot(world.log.clone());
+        }
+        world.get_store(PHONE).replace_effect_handler(None);
+        let actions = ["flight", "hotel"].map(|id| Action { executor: Executor::Device, ..Action::new(id, "book") });
+        world.get_store(PHONE).submit_group(ActionGroup { group_id: "trip".into(), actions: actions.into() }).unwrap();
+        world.connect(PHONE);
+        for index in 0..MAX_HELD_ACTIONS {
+            let not_before = is_scheduled.then_some(Timestamp(world.now_ms + 1000));
+            world.submit(PHONE, Action { not_before, ..build_dependent(format!("notify-{index}"), "hotel") });
+            if (index + 1) % 64 == 0 {
+                world.advance_time(1000);
+                world.deliver_messages();
+            }
+        }
+        (0..2).for_each(|_| [LAPTOP, WATCH].into_iter().for_each(|index| world.sync(index)));
+        assert_eq!(world.get_store(LAPTOP).get_restore_hold().unwrap(), None);
+        world.register_handler(PHONE);
+        world.deliver_messages();
+        assert_eq!(world.effects.len(), 2, "{is_scheduled}");
+        assert_committed(&world.get_status(PHONE, "notify-255"));
+    }
+}
+
+#[test]
+fn groups_that_arrive_during_a_restore_hold_stay_within_the_slots() {
+    let mut world = World::create();
+    world.restore_snapshot(world.log.clone());
+    for index in 0..MAX_HELD_ACTIONS {
+        let actions = ["flight", "hotel"].map(|name| Action::new(format!("{name}-{index}"), "book"));
+        world
+            .get_store(PHONE)
+            .submit_group(ActionGroup { group_id: index.to_string(), actions: actions.into() })
+            .unwrap();
+    }
+    world.connect(PHONE);
+    assert_eq!(contract::HoldIndex::load(&mut world.log).unwrap().iter_ids().count(), MAX_HELD_ACTIONS);
+    (0..2).for_each(|_| [LAPTOP, WATCH].into_iter().for_each(|index| world.sync(index)));
+    world.deliver_messages();
+    assert_committed(&world.get_status(PHONE, "hotel-255"));
+}
+
+#[test]
 fn due_schedules_without_a_household_slot_keep_those_of_their_member() {
     let mut world = World::create();
     fill_gate(&mut world);

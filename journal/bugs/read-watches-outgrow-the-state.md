@@ -8,7 +8,7 @@
 
 **Fix.** A watch of more than 8 reads is indexed by 8 prefixes that cover them. Its reads are compressed chunks with content-defined boundaries, which watches share (`action/watch_chunks.rs`). The comparison stays exact.
 
-**Siblings.** Erasures, repairs and restores use the same functions. Watches of 0.4.0 keep their layout until they end. Commits whose large read sets have nothing in common still take their compressed size each. Limiting a watch to 16 KiB, as the cloud does, would have flagged commits that nothing contests.
+**Siblings.** Erasures, repairs and restores use the same functions. Watches of 0.4.0 keep their layout until they end. Read sets with nothing in common have [a limit](unrelated-read-watches-have-no-bound.md). Limiting a watch to 16 KiB, as the cloud does, would have flagged commits that nothing contests.
 
 **Test.** `contested/large_watches.rs`.
 

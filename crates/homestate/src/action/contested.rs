@@ -122,6 +122,7 @@ impl Watches {
             position: record.position,
             kind: WatchKind::for_record(record),
             committed_at: now,
+            is_approximate: false,
         };
         if record.get_commit().is_none() {
             return self.refusals.add_watch(transaction, submission, watch);
@@ -197,6 +198,7 @@ impl Watches {
         self.checked_unpositioned = unpositioned;
         contested.extend(unsubscribed.into_iter().chain(self.erased.drain(..)));
         self.end_old_watches(transaction, &mut contested, now)?;
+        self.index.limit_chunks(transaction)?;
         self.save_position(transaction, has_changes).map(|()| contested)
     }
 

@@ -63,6 +63,7 @@ impl LoggedSubmission {
             committed_at: cloud_times_ms.map_or(self.submitted_at, |(now_ms, decided_at_ms)| {
                 subtract_age(step.now, now_ms.saturating_sub(decided_at_ms).try_into().unwrap_or(0))
             }),
+            is_approximate: false,
         };
         let has_cursor = step.transaction.contains_cursor(self.cursor)?;
         if !record.precedes_restore(step.transaction)? && (has_cursor || record.decided_at_ms.is_some()) {

@@ -11,6 +11,8 @@ use crate::{Result, StoreTransaction};
 
 /// Followed by the [`ChunkId`], and by `/count` for the number of references.
 pub(super) const CHUNK_PREFIX: &str = "action/watch-reads/";
+/// The compressed size of all chunks. It is absent if there is none.
+const TOTAL_BYTES_DOCUMENT: &str = "action/watch-reads/total-bytes";
 const MIN_CHUNK_BYTES: usize = 2 << 10;
 const MAX_CHUNK_BYTES: usize = 32 << 10;
 /// A chunk ends after a window whose hash is a multiple of this.
@@ -39,7 +41,7 @@ fn find_chunk_length(bytes: &[u8]) -> usize {
 /// Adds a reference to each chunk of `reads`, and returns the chunks in order.
 pub(super) fn store_reads(transaction: &StoreTransaction<'_>, reads: &ReadSet) -> Result<Vec<ChunkId>> {
     let (bytes, mut ids) = (postcard::to_stdvec(reads)?, Vec::new());
-    let mut remainder = &bytes[..];
+    let (mut remainder, mut total_bytes) = (&bytes[..], read_total_bytes(transaction)?);
     while !remainder.is_empty() {
         let chunk;
         (chunk, remainder) = remainder.split_at(find_chunk_length(remainder));
@@ -47,13 +49,25 @@ pub(super) fn store_reads(transaction: &StoreTransaction<'_>, reads: &ReadSet) -
         let (name, count_name) = id.build_names();
         let reference_count = transaction.read_document::<u64>(&count_name)?.unwrap_or(0);
         if reference_count == 0 {
-            transaction
-                .write_document(&name, &zstd::bulk::compress(chunk, COMPRESSION_LEVEL).map_err(convert_error)?)?;
+            let frame = zstd::bulk::compress(chunk, COMPRESSION_LEVEL).map_err(convert_error)?;
+            total_bytes += frame.len() as u64;
+            transaction.write_document(&name, &frame)?;
         }
         transaction.write_document(&count_name, &(reference_count + 1))?;
         ids.push(id);
     }
-    Ok(ids)
+    write_total_bytes(transaction, total_bytes).map(|()| ids)
+}
+
+pub(super) fn read_total_bytes(transaction: &StoreTransaction<'_>) -> Result<u64> {
+    Ok(transaction.read_document(TOTAL_BYTES_DOCUMENT)?.unwrap_or(0))
+}
+
+fn write_total_bytes(transaction: &StoreTransaction<'_>, total_bytes: u64) -> Result<()> {
+    match total_bytes {
+        0 => transaction.delete_document(TOTAL_BYTES_DOCUMENT),
+        _ => transaction.write_document(TOTAL_BYTES_DOCUMENT, &total_bytes),
+    }
 }
 
 /// Returns `None` if damage has destroyed a chunk.
@@ -68,13 +82,18 @@ pub(super) fn load_reads(transaction: &StoreTransaction<'_>, ids: &[ChunkId]) ->
 
 /// Removes a reference to each of `ids`, and deletes the chunks that have no other.
 pub(super) fn release_reads(transaction: &StoreTransaction<'_>, ids: &[ChunkId]) -> Result<()> {
+    let mut total_bytes = read_total_bytes(transaction)?;
     for (name, count_name) in ids.iter().map(|id| id.build_names()) {
         match transaction.read_document::<u64>(&count_name)? {
             Some(reference_count @ 2..) => transaction.write_document(&count_name, &(reference_count - 1))?,
-            _ => [name, count_name].iter().try_for_each(|name| transaction.delete_document(name))?,
+            _ => {
+                let frame = transaction.read_document::<Vec<u8>>(&name)?.unwrap_or_default();
+                total_bytes = total_bytes.saturating_sub(frame.len() as u64);
+                [name, count_name].iter().try_for_each(|name| transaction.delete_document(name))?;
+            }
         }
     }
-    Ok(())
+    write_total_bytes(transaction, total_bytes)
 }
 
 fn convert_error(error: std::io::Error) -> Error {

@@ -5,32 +5,36 @@
 //! restore has lost. Memory holds a filter of fixed size, which spares most writes the lookup.
 //!
 //! A watch with many reads is indexed by a few prefixes that cover them, and keeps them in [shared chunks](super::watch_chunks).
+//! Beyond the limit of those, the oldest such watches keep only their prefixes.
 
 use std::collections::BTreeSet;
 
 use homestate_core::{
-    Position,
+    Knowledge, Position,
     contract::{ACTION_PREFIX, ActionId, ActionRecord, get_record_position},
     limits::MAX_STORED_KEY_BYTES,
     system,
-    token::{Read, ReadSet, Selector, translate_lost_cursor},
+    token::{Read, ReadSet, Selector, is_under_prefix, translate_lost_cursor},
     view::ItemView,
 };
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
-    contested::commit_positions::read_commit_write,
+    contested::{commit_positions::read_commit_write, lost_reads::build_universal_reads},
     entry::{LocalTime, build_document_name, deserialize_last_field, parse_document_id},
-    watch_chunks::{CHUNK_PREFIX, ChunkId, load_reads, release_reads, store_reads},
+    watch_chunks::{CHUNK_PREFIX, ChunkId, load_reads, read_total_bytes, release_reads, store_reads},
 };
-use crate::{Result, StoreTransaction};
+use crate::{Result, StoreTransaction, store::quota::count_used_bytes};
 
 pub(super) const WATCH_PREFIX: &str = "action/watch/";
 /// Followed by the selector, the commit order and the watch's id.
 const INDEX_PREFIX: &str = "action/watched/";
 /// The index documents of one watch.
 const MAX_SELECTORS: usize = 8;
+/// The chunks may take this much, or the household's usage divided by [`CHUNK_USAGE_DIVISOR`] if that is more.
+const MIN_CHUNK_LIMIT_BYTES: u64 = 4 << 20;
+const CHUNK_USAGE_DIVISOR: u64 = 4;
 const FILTER_WORD_COUNT: usize = 512;
 /// A filter is rebuilt once this many index documents, and as many as it was built from, have been deleted.
 const MIN_FILTER_DELETIONS: usize = 1024;
@@ -43,15 +47,21 @@ pub(super) struct Watch {
     pub position: Position,
     pub kind: WatchKind,
     pub committed_at: LocalTime,
+    /// `reads` has only prefixes that cover the action's reads, so no write proves a contest.
+    #[serde(skip)]
+    pub is_approximate: bool,
 }
 
 /// The document of a watch.
 #[derive(Serialize, Deserialize)]
 struct StoredWatch {
     watch: Watch,
-    /// If present, these have the reads, and the index has [`Watch::list_covering_selectors`].
+    /// If present, these have the reads, and the index has [`Watch::list_covering_prefixes`].
     #[serde(deserialize_with = "deserialize_last_field")]
     chunks: Option<Vec<ChunkId>>,
+    /// [`Watch::is_approximate`].
+    #[serde(deserialize_with = "deserialize_last_field")]
+    is_approximate: bool,
 }
 
 impl StoredWatch {
@@ -61,7 +71,9 @@ impl StoredWatch {
 
     /// Returns `None` if damage has destroyed a part of the reads.
     fn load_watch(self, transaction: &StoreTransaction<'_>) -> Result<Option<Watch>> {
-        let Some(chunks) = self.chunks else { return Ok(Some(self.watch)) };
+        let Some(chunks) = self.chunks else {
+            return Ok(Some(Watch { is_approximate: self.is_approximate, ..self.watch }));
+        };
         Ok(load_reads(transaction, &chunks)?.map(|reads| Watch { reads, ..self.watch }))
     }
 }
@@ -228,12 +240,11 @@ impl Watch {
     fn store(&self, transaction: &StoreTransaction<'_>, id: u64, is_chunked: bool) -> Result<Vec<SelectorId>> {
         let write_document = |name: &str, bytes: &[u8]| transaction.write_document_bytes(name, bytes);
         let selectors = self.list_selectors(is_chunked);
-        if !is_chunked {
-            return self.write_documents(id, write_document).map(|()| selectors);
-        }
         self.write_index_documents(id, &selectors, write_document)?;
-        let watch = Self { request_id: self.request_id.clone(), reads: ReadSet::default(), ..*self };
-        let stored = StoredWatch { watch, chunks: Some(store_reads(transaction, &self.reads)?) };
+        let chunks = is_chunked.then(|| store_reads(transaction, &self.reads)).transpose()?;
+        let reads = if is_chunked { ReadSet::default() } else { self.reads.clone() };
+        let watch = Self { request_id: self.request_id.clone(), reads, ..*self };
+        let stored = StoredWatch { watch, chunks, is_approximate: self.is_approximate };
         transaction.write_document(&build_document_name(WATCH_PREFIX, id), &stored).map(|()| selectors)
     }
 
@@ -242,7 +253,7 @@ impl Watch {
         let chunks = StoredWatch::read(transaction, id)?.and_then(|stored| stored.chunks);
         let selectors = self.list_selectors(chunks.is_some());
         self.iter_index_names(id, &selectors).try_for_each(|name| transaction.delete_document(&name))?;
-        release_reads(transaction, &chunks.unwrap_or_default())?;
+        chunks.map_or(Ok(()), |chunks| release_reads(transaction, &chunks))?;
         transaction.delete_document(&build_document_name(WATCH_PREFIX, id)).map(|()| selectors.len())
     }
 
@@ -252,12 +263,29 @@ impl Watch {
     }
 
     fn list_selectors(&self, is_chunked: bool) -> Vec<SelectorId> {
-        if is_chunked { self.list_covering_selectors() } else { self.reads.iter().map(SelectorId::for_read).collect() }
+        match is_chunked {
+            true => self.list_covering_prefixes().into_iter().map(SelectorId::for_prefix).collect(),
+            false => self.reads.iter().map(SelectorId::for_read).collect(),
+        }
+    }
+
+    /// Returns the watch with at most [`MAX_SELECTORS`] reads, which every write under the present ones changes.
+    fn approximate_reads(self) -> Self {
+        let select_text = |prefix| <[u8]>::utf8_chunks(prefix).next().map_or("", |chunk| chunk.valid());
+        let prefixes = BTreeSet::from_iter(self.list_covering_prefixes().into_iter().map(select_text));
+        // The empty prefix does not cover a named scope.
+        let is_covered =
+            |read: &Read| prefixes.iter().any(|prefix| is_under_prefix(read.get_name().as_bytes(), prefix));
+        let reads = match self.reads.iter().all(is_covered) {
+            true => prefixes.iter().map(|prefix| Read::for_prefix(prefix, false)).collect(),
+            false => build_universal_reads().into(),
+        };
+        Self { reads: ReadSet { groups: vec![(Knowledge::default(), reads)] }, is_approximate: true, ..self }
     }
 
     /// Splits the sorted names of the reads where neighbours have least in common, and returns each part's common prefix.
     /// The result is stored, so it must not change.
-    fn list_covering_selectors(&self) -> Vec<SelectorId> {
+    fn list_covering_prefixes(&self) -> Vec<&[u8]> {
         let mut names = Vec::from_iter(self.reads.iter().map(|read| read.get_name().as_bytes()));
         names.sort_unstable();
         let count_common_bytes = |left: &[u8], right: &[u8]| left.iter().zip(right).take_while(|(a, b)| a == b).count();
@@ -267,11 +295,11 @@ impl Watch {
         let mut starts = Vec::from_iter(boundaries.iter().take(MAX_SELECTORS - 1).map(|(_, index)| *index));
         starts.extend([0, names.len()]);
         starts.sort_unstable();
-        let build_selector = |bounds: &[usize]| {
+        let find_prefix = |bounds: &[usize]| {
             let (first, last) = (names[bounds[0]], names[bounds[1] - 1]);
-            SelectorId::for_prefix(&first[..count_common_bytes(first, last)])
+            &first[..count_common_bytes(first, last)]
         };
-        starts.windows(2).map(build_selector).collect()
+        starts.windows(2).map(find_prefix).collect()
     }
 
     fn iter_index_names(&self, id: u64, selectors: &[SelectorId]) -> impl Iterator<Item = String> {
@@ -326,13 +354,23 @@ pub(super) struct WatchIndex {
     oldest: Option<(u64, LocalTime)>,
     /// Loaded when it is first needed.
     filter: Option<Box<SelectorFilter>>,
+    /// No watch with a lower id has chunks.
+    first_chunked_id: u64,
+    /// [`Self::limit_chunks`] has yet to see the last chunk.
+    has_new_chunks: bool,
 }
 
 impl WatchIndex {
     pub fn load(transaction: &StoreTransaction<'_>) -> Result<Self> {
         let newest = transaction.find_last_document::<()>(WATCH_PREFIX, None)?;
         let next_id = newest.and_then(|(name, ())| parse_document_id(&name)).map_or(0, |id| id + 1);
-        Ok(Self { next_id, oldest: find_oldest_watch(transaction)?, filter: None })
+        Ok(Self {
+            next_id,
+            oldest: find_oldest_watch(transaction)?,
+            filter: None,
+            first_chunked_id: 0,
+            has_new_chunks: true,
+        })
     }
 
     pub fn is_empty(&self) -> bool {
@@ -361,6 +399,29 @@ impl WatchIndex {
         }
         self.oldest.get_or_insert((self.next_id, watch.committed_at));
         self.next_id += 1;
+        self.has_new_chunks |= watch.is_large();
+        Ok(())
+    }
+
+    /// Makes the oldest large watches approximate until the chunks are within their limit.
+    pub fn limit_chunks(&mut self, transaction: &StoreTransaction<'_>) -> Result<()> {
+        let Some((oldest_id, _)) = self.oldest.filter(|_| std::mem::take(&mut self.has_new_chunks)) else {
+            return Ok(());
+        };
+        let limit_bytes = MIN_CHUNK_LIMIT_BYTES.max(count_used_bytes(transaction)? / CHUNK_USAGE_DIVISOR);
+        for id in self.first_chunked_id.max(oldest_id)..self.next_id {
+            if read_total_bytes(transaction)? <= limit_bytes {
+                break;
+            }
+            if let Some(stored) = StoredWatch::read(transaction, id)?.filter(|stored| stored.chunks.is_some())
+                && let Some(watch) = stored.load_watch(transaction)?
+            {
+                watch.delete(transaction, id)?;
+                let selectors = watch.approximate_reads().store(transaction, id, false)?;
+                self.filter.iter_mut().for_each(|filter| selectors.iter().for_each(|id| filter.insert(*id)));
+            }
+            self.first_chunked_id = id + 1;
+        }
         Ok(())
     }
 
@@ -427,7 +488,8 @@ pub(super) fn find_watch(
                 StoredWatch::read(transaction, id)?.filter(|stored| stored.watch.request_id == request_id)
             {
                 let has_read = |watch: &Watch| {
-                    watch.reads.iter().any(|known| SelectorId::for_read(known) == SelectorId::for_read(read))
+                    watch.is_approximate
+                        || watch.reads.iter().any(|known| SelectorId::for_read(known) == SelectorId::for_read(read))
                 };
                 found = stored.load_watch(transaction)?.filter(has_read).map(|watch| (id, watch));
             }

@@ -1,7 +1,8 @@
 //! Refuses a put that would take this replica's copy of the household past its quota.
 
 use homestate_core::{
-    contract::Report,
+    Version,
+    contract::{Report, WriteId},
     item::PreparedWrite,
     quota::{self, Limit},
     view::ItemView,
@@ -24,7 +25,7 @@ pub(crate) fn record_household_usage(transaction: &mut StoreTransaction<'_>, use
 }
 
 /// Returns the bytes that count against the quota. A leaf adds those of the items that it lacks.
-pub(super) fn count_used_bytes(transaction: &StoreTransaction<'_>) -> Result<u64> {
+pub(crate) fn count_used_bytes(transaction: &StoreTransaction<'_>) -> Result<u64> {
     Ok(read_omitted_bytes(transaction)? + transaction.state.get_used_bytes())
 }
 
@@ -62,6 +63,38 @@ pub(crate) fn check_quota(transaction: &mut StoreTransaction<'_>, writes: &[Prep
         return Err(quota::build_quota_error(used_bytes, quota_bytes).into());
     }
     Ok(())
+}
+
+impl StoreTransaction<'_> {
+    /// Calls `save` unless this device has saved `id`. `writes` has each stored key that it writes, and whether that is a put.
+    /// The request id counts against the quota, unless the writes only delete, and remove a value.
+    #[doc(hidden)]
+    pub fn save_once<'k>(
+        &mut self,
+        id: &WriteId,
+        writes: impl Iterator<Item = (&'k str, bool)> + Clone,
+        save: impl FnOnce(&mut Self) -> Result<Vec<Version>>,
+    ) -> Result<Vec<Version>> {
+        let (device, quota_bytes) = (self.get_store().get_principal().device, quota::get_quota_bytes(self)?);
+        let limit_bytes = get_limit_bytes(self, Limit::RequestId, quota_bytes);
+        if count_used_bytes(self)? + self.get_buffered_bytes() <= limit_bytes {
+            return id.save_once(self, device, save);
+        }
+        let mut is_exempt = false;
+        if writes.clone().all(|(_, is_put)| !is_put) {
+            for (key, _) in writes {
+                is_exempt = is_exempt || !self.get_item_versions(key)?.is_absent();
+            }
+        }
+        self.flush_index()?;
+        let used_bytes = count_used_bytes(self)?;
+        let versions = id.save_once(self, device, save)?;
+        self.flush_index()?;
+        if !is_exempt && count_used_bytes(self)? > used_bytes.max(limit_bytes) {
+            return Err(quota::build_request_id_error(used_bytes, quota_bytes).into());
+        }
+        Ok(versions)
+    }
 }
 
 /// Fails if there is no room for the record of an action that this device decides. Its upload would have to wait,

@@ -110,8 +110,8 @@ impl<'a> Comparison<'a> {
             let hidden = || change.may_hide_contest(id.device, watch).then_some(ContestedCause::Unverifiable);
             if let found @ Some(_) = if is_acknowledged { hidden() } else { found } {
                 cause = cause.max(found);
-                // Such a watch covers every key, so the action may not have read this one.
-                if watch.kind != WatchKind::WithoutReads {
+                // Such a watch covers further keys, so the action may not have read this one.
+                if watch.kind != WatchKind::WithoutReads && !watch.is_approximate {
                     writes.add_write(&change.key, &change.header);
                 }
             }
@@ -165,7 +165,7 @@ impl<'a> Comparison<'a> {
             return change.may_hide_contest(submitter, watch).then_some(ContestedCause::Unverifiable);
         }
         let is_proven = match watch.kind {
-            _ if is_moved || is_incomparable || change.header.has_unknown_read() => false,
+            _ if watch.is_approximate || is_moved || is_incomparable || change.header.has_unknown_read() => false,
             _ if change.author_store == Some(AuthorStore::Unknown) => false,
             _ if !has_exact_position && change.header.read_position > watch.position => false,
             WatchKind::Gated | WatchKind::Local => true,

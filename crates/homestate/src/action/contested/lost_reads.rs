@@ -110,7 +110,7 @@ pub(super) fn rewind_unwatched_position(transaction: &StoreTransaction<'_>, fork
 }
 
 /// Returns reads of every key of every scope.
-fn build_universal_reads() -> [Read; 2] {
+pub(in crate::action) fn build_universal_reads() -> [Read; 2] {
     ["", homestate_core::scope_id::KEY_MARKER].map(|prefix| Read::for_prefix(prefix, false))
 }
 
@@ -217,7 +217,14 @@ impl Watches {
                 let reads = logged.unwrap_or_else(|| ReadSet {
                     groups: vec![(Knowledge::default(), build_universal_reads().into())],
                 });
-                watches.push(Watch { request_id, reads, position, kind: WatchKind::WithoutReads, committed_at: now });
+                watches.push(Watch {
+                    request_id,
+                    reads,
+                    position,
+                    kind: WatchKind::WithoutReads,
+                    committed_at: now,
+                    is_approximate: false,
+                });
             }
         }
         let has_new_watch = !watches.is_empty();

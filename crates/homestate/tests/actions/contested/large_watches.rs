@@ -68,3 +68,35 @@ fn only_a_concurrent_write_of_a_read_key_contests() {
         assert!(["1", "2"].iter().all(|request_id| world.get_status(LAPTOP, request_id).contested), "{flags}");
     }
 }
+
+#[test]
+fn unrelated_read_sets_stay_within_their_limit_and_the_oldest_are_still_watched() {
+    const COMMIT_COUNT: usize = 30;
+    let mut world = World::create();
+    let store = world.get_store(LAPTOP);
+    let generate_name = || String::from_iter((0..60).map(|_| format!("{:016x}", store.get_random().generate_u64())));
+    // Each set of absent keys takes about 300 KB.
+    let key_sets = Vec::from_iter(
+        (0..COMMIT_COUNT).map(|index| Vec::from_iter((0..KEY_COUNT).map(|_| format!("{index}/{}", generate_name())))),
+    );
+    for (index, keys) in key_sets.iter().enumerate() {
+        let reads = keys.iter().map(|key| world.get_store(LAPTOP).get(key).unwrap().token).collect();
+        assert_committed(&world.submit_and_sync(LAPTOP, Action { reads, ..Action::new(index.to_string(), "book") }));
+    }
+    // A chunk has two documents, and about 3 KB.
+    assert!(count_documents(&world) < 3500, "{} documents", count_documents(&world));
+    world.damage_device(LAPTOP, |_| {});
+    (0..2).for_each(|_| world.sync(LAPTOP));
+    for key in [&key_sets[0][7], &key_sets[COMMIT_COUNT - 1][7], &format!("{}0", key_sets[COMMIT_COUNT - 2][7])] {
+        world.get_store(PHONE).put(key, "concurrent").unwrap();
+    }
+    [PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
+    let causes = [0, 1, COMMIT_COUNT - 2, COMMIT_COUNT - 1]
+        .map(|index| world.get_status(LAPTOP, &index.to_string()).contested_cause);
+    assert_eq!(causes, [Some(ContestedCause::Unverifiable), None, None, Some(ContestedCause::Write)]);
+    for _ in 0..12 {
+        world.advance_time(DAY_MS);
+        world.sync_all();
+    }
+    assert_eq!(count_documents(&world), 0);
+}

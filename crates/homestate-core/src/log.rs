@@ -55,6 +55,11 @@ pub trait LogSource: ItemView {
     /// start at or before `after`. The result is empty only if no held write follows `after`.
     fn read_records(&mut self, after: Position, max_bytes: usize) -> Result<Vec<Record>>;
 
+    /// As [`Self::read_records`], for a scan that may end after a few writes. A large record may come in parts, which end anywhere.
+    fn read_record_parts(&mut self, after: Position, max_bytes: usize) -> Result<Vec<Record>> {
+        self.read_records(after, max_bytes)
+    }
+
     /// Calls `visit`, in causal order, with the key of each put or delete under `prefix` that `seen` does not cover.
     /// Superseded writes may be omitted. If `visit` breaks, which it may from its call number `min_count + 1` on, returns
     /// the knowledge that resumes at that write. The cost follows the writes up to there. A long scan may also stop
@@ -77,7 +82,7 @@ pub trait LogSource: ItemView {
         }
         let mut step_count = 0;
         while step_count < MAX_SCAN_STEP_COUNT {
-            let records = self.read_records(after, SCAN_STEP_BYTES)?;
+            let records = self.read_record_parts(after, SCAN_STEP_BYTES)?;
             let Some(last_record) = records.last() else { return Ok(None) };
             for (position, Entry { header, .. }) in records.iter().flat_map(Record::iter_entries) {
                 if position > after

@@ -12,7 +12,6 @@ use homestate_core::{
 
 use super::{
     LogCache, OmittedValue,
-    log_cache::Columns,
     overlay::KeyRange,
     read_ahead::{count_page_bytes, get_item_bytes},
 };
@@ -167,7 +166,7 @@ impl LogCache {
         let mut loaded_count = 0;
         let mut is_compressed = false;
         let mut decoded_records = std::mem::take(&mut self.reader_state.decoded_records);
-        if let Some((record, files)) = self.find_record(first_position, Columns::All)? {
+        if let Some((record, files)) = self.find_record_or_part(first_position)? {
             decoded_records.record_visit(record, files)?;
             let count = versions.partition_point(|stored| stored.position <= record.positions.get_last());
             let positions: Vec<_> = versions[..count].iter().map(|stored| stored.position).collect();

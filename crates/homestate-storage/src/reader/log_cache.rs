@@ -11,7 +11,9 @@ use homestate_core::{
 use homestate_fs::{Location, PAGE_BYTES};
 use rustc_hash::FxHashMap;
 
-use super::{OmittedValue, decoded_records::DecodedRecords, overlay::Overlay, read_ahead::ReadAhead};
+use super::{
+    OmittedValue, decoded_records::DecodedRecords, overlay::Overlay, read_ahead::ReadAhead, record_parts::RecordParts,
+};
 use crate::{
     Result,
     format::{
@@ -49,6 +51,8 @@ pub(super) struct ReaderState {
     pub omitted_values: Option<FxHashMap<Version, OmittedValue>>,
     pub user_lookup_count: usize,
     pub decoded_records: DecodedRecords,
+    /// See [`LogCache::find_record_or_part`].
+    pub splits_records: bool,
     /// The writes that scans have found, each with its device and time, by which a refusal names their authors.
     pub scanned_origins: Vec<(Position, DeviceId, i64)>,
 }
@@ -77,6 +81,7 @@ pub struct LogCache {
     pub(super) user_key_read: Option<bool>,
     pub(super) reader_state: ReaderState,
     pub(super) read_ahead: ReadAhead,
+    pub(super) record_parts: RecordParts,
     pub(super) system_overlay: Overlay,
     pub(super) user_overlay: Overlay,
     pub(super) purgeable_tombstones: Option<Vec<LiveWrite>>,
@@ -111,6 +116,7 @@ impl LogCache {
             user_key_read: None,
             reader_state: ReaderState::default(),
             read_ahead: ReadAhead::default(),
+            record_parts: RecordParts::default(),
             system_overlay: Overlay::default(),
             user_overlay: Overlay::default(),
             purgeable_tombstones: None,
@@ -179,6 +185,7 @@ impl LogCache {
             + self.user_overlay.get_memory_bytes()
             + self.files.get_read_bytes()
             + read_ahead_bytes
+            + self.record_parts.memory_bytes
             + self.decoded_bytes;
         (bytes, self.files.get_descriptor_count() + read_ahead_descriptor_count)
     }

@@ -8,6 +8,7 @@ mod log_cache;
 mod omitted_values;
 mod overlay;
 mod read_ahead;
+mod record_parts;
 mod sorted_tail;
 mod usage;
 
@@ -333,6 +334,10 @@ impl LogSource for HouseholdReader<'_> {
     fn read_records(&mut self, after: Position, max_bytes: usize) -> homestate_core::Result<Vec<Record>> {
         let max_bytes = max_bytes.min(self.handle.node.options.max_read_bytes);
         self.read(|log| log.read_records(after, max_bytes))
+    }
+
+    fn read_record_parts(&mut self, after: Position, max_bytes: usize) -> homestate_core::Result<Vec<Record>> {
+        self.read(|log| log.read_record_parts(after, max_bytes))
     }
 
     fn get_live_positions(&mut self) -> homestate_core::Result<RoaringTreemap> {

@@ -4,6 +4,7 @@
 //! method is cancel safe: progress is kept in [`Framed`], never in a future.
 
 use std::{
+    cell::Cell,
     future::poll_fn,
     pin::Pin,
     task::{Context, Poll, ready},
@@ -15,20 +16,35 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf, ReadHalf, WriteHa
 use tokio_util::io::poll_write_buf;
 
 use crate::{
-    Error, Result, input_buffer::InputBuffer, output_queue::OutputQueue, preview::Previewer,
+    Error, Result, element_budget::Budgeted, input_buffer::InputBuffer, output_queue::OutputQueue, preview::Previewer,
     thread_buffer::with_thread_buffer,
 };
 
 /// A typical upload takes one system call. A connection holds at most this much beyond the frame that it returns.
 const MAX_READ_BYTES: usize = 192 << 10;
 const HEADER_READ_BYTES: usize = 4 << 10;
+/// Bounds the memory of the elements of a message's lists and maps. An action with the most writes takes about 80 MiB.
+const MAX_ELEMENT_BYTES: usize = 5 * homestate_core::limits::MAX_MESSAGE_BYTES;
+/// A smaller frame stays far below that, and is decoded without counting.
+const MIN_BUDGETED_FRAME_BYTES: usize = 256 << 10;
 
-/// Decodes a frame body and rejects trailing bytes.
+/// Decodes a frame body. Rejects trailing bytes, and elements that would take more than [`MAX_ELEMENT_BYTES`].
 pub fn decode_frame<T: DeserializeOwned>(body: &Bytes) -> Result<T> {
-    crate::shared_bytes::with_source(body, |body| match postcard::take_from_bytes(body) {
-        Ok((message, [])) => Ok(message),
-        Ok((_, rest)) => Err(Error::MalformedFrame(format!("{} trailing bytes", rest.len()))),
-        Err(error) => Err(Error::MalformedFrame(error.to_string())),
+    crate::shared_bytes::with_source(body, |body| {
+        // Only nodes accept a frame that is larger itself.
+        let max_bytes = MAX_ELEMENT_BYTES.max(body.len());
+        let (mut deserializer, free_bytes) = (postcard::Deserializer::from_bytes(body), Cell::new(Some(max_bytes)));
+        let result = match body.len() < MIN_BUDGETED_FRAME_BYTES {
+            true => T::deserialize(&mut deserializer),
+            false => T::deserialize(Budgeted::new(&mut deserializer, &free_bytes)),
+        };
+        let cause = match result.and_then(|message| Ok((message, deserializer.finalize()?))) {
+            _ if free_bytes.get().is_none() => format!("its elements take over {max_bytes} bytes of memory"),
+            Ok((message, [])) => return Ok(message),
+            Ok((_, rest)) => format!("{} trailing bytes", rest.len()),
+            Err(error) => error.to_string(),
+        };
+        Err(Error::MalformedFrame(cause))
     })
 }
 
@@ -327,6 +343,27 @@ mod tests {
             assert_eq!((sender.output.get_capacity(), receiver.input.get_capacity()), (0, 0));
             assert_eq!(sender.sent_bytes(), receiver.received_bytes());
         }
+    }
+
+    #[test]
+    fn elements_of_the_largest_action_decode_and_a_frame_of_tiny_ones_does_not() {
+        use homestate_core::{item::PreparedWrite, limits, request::Request, wire::Message};
+
+        let build_message = |write_count: usize| {
+            let write = PreparedWrite { key: "k".into(), value: None, basis: Default::default() };
+            Message::Request { id: 1, request: Request::Write(vec![write; write_count]) }
+        };
+        let decode = |message: &Message| decode_frame::<Message>(&postcard::to_stdvec(message).unwrap().into());
+        let largest = build_message(limits::MAX_ACTION_BYTES / (limits::WRITE_OVERHEAD_BYTES + 1));
+        assert!(decode(&largest).unwrap() == largest);
+        drop(largest);
+        let error = decode(&build_message(2_000_000)).map(drop).unwrap_err();
+        assert!(error.to_string().contains("bytes of memory"), "{error}");
+
+        // Each list is small, and each `None` is one byte of the frame.
+        type Nested = Vec<std::collections::BTreeMap<u8, Vec<Option<[u64; 32]>>>>;
+        let nested = vec![std::collections::BTreeMap::from([(0u8, vec![None::<u8>; 1000])]); 1000];
+        assert!(decode_frame::<Nested>(&postcard::to_stdvec(&nested).unwrap().into()).is_err());
     }
 
     #[tokio::test]

@@ -8,6 +8,7 @@ mod authority;
 mod credentials;
 mod device_verifier;
 mod dial;
+mod element_budget;
 pub mod enrollment;
 mod error;
 #[cfg(any(target_os = "linux", target_os = "android"))]

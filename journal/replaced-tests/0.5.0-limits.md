@@ -16,3 +16,8 @@ Model-labelled, by a model that did not write the changes.
 |---|---|
 | `VmHWM` saturates | As strict. Only a fall, which panicked and exceeds no limit, now passes |
 | `max_spool_bytes = 0` | The same assertions, but the default configuration lost that workload. **Corrected:** `default_spool_keeps_a_stalled_session_below_the_bulk_limit` runs it with the same `max_bulk_bytes`. It bounds `bulk_bytes`, and requires that the backlog and the newcomer are served |
+
+## Request ids
+
+`send_until_refused` in `tests/actions/quota.rs` gives up after 40,000 requests in place of 20,000. [Early summaries](../bugs/request-ids-exhaust-quota.md) make an id
+a quarter of its size, so 20,000 reach only 1.29 times the quota. The refusal and the usage are asserted as before.

@@ -257,8 +257,8 @@ impl Authority {
         let progress = self.archive_progress;
         self.sessions.values_mut().for_each(|session| session.release_archive_output(progress, now_ms));
         self.advance_probes(now_ms);
-        if !self.needs_round(now_ms) {
-            let is_summary_due = self.is_summary_due() && !self.is_erasing();
+        let is_summary_due = self.is_summary_due() && !self.is_erasing();
+        if !self.needs_round(now_ms) || (is_summary_due && self.is_summary_urgent()) {
             return if is_summary_due { self.prepare_summary_round(log, now_ms).map(Some) } else { Ok(None) };
         }
         self.now_ms = now_ms;
@@ -345,6 +345,7 @@ impl Authority {
         household.record_unfinished_step(&mut overlay)?;
         household.summary_scheduler.record_head(&mut overlay, self.summary_age_ms)?;
         quota_enforcer.record_round(&overlay);
+        household.summary_scheduler.check_receipts(&mut overlay, &quota_enforcer)?;
         (self.quota_enforcer, self.item_cache) = (quota_enforcer, overlay.take_item_cache()?);
         self.uploaded_system_values = std::mem::take(&mut overlay.system_values);
         let (expected_head, append) = (overlay.get_knowledge()?.cursor, overlay.finish());

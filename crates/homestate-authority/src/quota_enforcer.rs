@@ -1,7 +1,8 @@
 //! Bounds the growth of a household by its [quota](homestate_core::quota) and by the free space on its replicas' disks.
 //!
 //! Writes that supersede as much as they add always pass, so deletes do. Otherwise user puts stop first, and system
-//! items at a higher [`Limit`]. Only requests that end something, or replace an item of bounded size, are exempt.
+//! items at a higher [`Limit`]. Only requests that end something, or replace an item of bounded size, are exempt. So is the
+//! request id of a delete that removes a value.
 
 use homestate_core::{
     Error, Position, Result, Version,
@@ -10,7 +11,7 @@ use homestate_core::{
     limits::WRITE_OVERHEAD_BYTES,
     quota::{self, Limit},
     sync::get_seen,
-    system::is_system_key,
+    system::{SystemKey, is_system_key},
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
@@ -66,11 +67,15 @@ struct Shortage {
     missing_bytes: u64,
     /// `None` if the disks are short.
     usage: Option<Usage>,
+    limit: Limit,
 }
 
 impl Shortage {
     fn build_request_error(&self) -> Error {
         match self.usage {
+            Some(Usage { used_bytes, quota_bytes }) if self.limit == Limit::RequestId => {
+                quota::build_request_id_error(used_bytes, quota_bytes)
+            }
             Some(Usage { used_bytes, quota_bytes }) => quota::build_quota_error(used_bytes, quota_bytes),
             None => Error::QuotaExceeded(format!("{DISK_CAUSE}, so nothing was saved")),
         }
@@ -87,11 +92,18 @@ impl Shortage {
     }
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum WriteKind {
+    UserPut,
+    Receipt,
+    Other,
+}
+
 /// The net effect of a batch or of a request's transaction.
 #[derive(Default)]
 struct Change {
-    /// The size of each write that stays live, and whether it is a user put.
-    live_writes: FxHashMap<Version, (u64, bool)>,
+    /// The size of each write that stays live.
+    live_writes: FxHashMap<Version, (u64, WriteKind)>,
     /// The earlier versions that the writes supersede.
     superseded: Vec<(String, SmallVec<[Version; 2]>)>,
 }
@@ -102,16 +114,36 @@ impl Change {
         let earlier: SmallVec<_> = header.supersedes.iter().copied().filter(is_earlier).collect();
         self.superseded.extend((!earlier.is_empty()).then(|| (header.key.to_owned(), earlier)));
         if header.operation != Operation::Retire {
-            let is_user_put = header.operation == Operation::Put && !is_system_key(header.key);
-            self.live_writes.insert(header.version, ((header.key.len() + value_length) as u64, is_user_put));
+            let kind = match header.operation {
+                Operation::Put if !is_system_key(header.key) => WriteKind::UserPut,
+                Operation::Put if header.key.starts_with(SystemKey::Receipt.get_prefix()) => WriteKind::Receipt,
+                _ => WriteKind::Other,
+            };
+            self.live_writes.insert(header.version, ((header.key.len() + value_length) as u64, kind));
         }
     }
 
-    /// Returns the bytes of the user puts, and those of all writes.
-    fn count_added_bytes(&self) -> [u64; 2] {
-        let add_write =
-            |[puts, all]: [u64; 2], &(bytes, is_put): &(u64, bool)| [puts + bytes * u64::from(is_put), all + bytes];
-        self.live_writes.values().fold([0; 2], add_write)
+    fn iter_write_bytes(&self, kind: WriteKind) -> impl Iterator<Item = u64> {
+        self.live_writes.values().filter(move |write| write.1 == kind).map(|write| write.0)
+    }
+
+    /// Reports whether the change has no user put, and deletes a value of the committed log for each of its receipts.
+    fn has_only_delete_receipts(&self, overlay: &mut Overlay<'_>) -> Result<bool> {
+        let (receipt_count, mut deleted_keys) =
+            (self.iter_write_bytes(WriteKind::Receipt).count(), FxHashSet::default());
+        if receipt_count == 0 || self.iter_write_bytes(WriteKind::UserPut).next().is_some() {
+            return Ok(false);
+        }
+        for (key, versions) in self.superseded.iter().filter(|(key, _)| !is_system_key(key)) {
+            let live_versions = overlay.log.get_versions(key)?.versions;
+            if live_versions.iter().any(|live| live.value.is_some() && versions.contains(&live.version))
+                && deleted_keys.insert(key)
+                && deleted_keys.len() == receipt_count
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Reports whether the writes supersede `required_bytes` of the committed log.
@@ -159,6 +191,11 @@ impl QuotaEnforcer {
     /// Call it after the round's last write.
     pub fn record_round(&mut self, overlay: &Overlay<'_>) {
         self.usage.iter_mut().for_each(|usage| usage.used_bytes += overlay.count_raw_bytes());
+    }
+
+    /// Returns the quota if the last check has found that half of it may be in use.
+    pub fn find_half_used_quota_bytes(&self) -> Option<u64> {
+        self.usage.filter(|usage| usage.used_bytes >= usage.quota_bytes / 2).map(|usage| usage.quota_bytes)
     }
 
     /// Reports whether `added_bytes` fit `limit` after the round's writes.
@@ -215,9 +252,22 @@ impl QuotaEnforcer {
         overlay: &mut Overlay<'_>,
         earlier_bytes: u64,
         change: &Change,
-        limits: [Limit; 2],
+        [put_limit, total_limit]: [Limit; 2],
     ) -> Result<Option<Shortage>> {
-        for (added_bytes, limit) in change.count_added_bytes().into_iter().zip(limits) {
+        let [put_bytes, mut receipt_bytes, other_bytes] =
+            [WriteKind::UserPut, WriteKind::Receipt, WriteKind::Other].map(|kind| change.iter_write_bytes(kind).sum());
+        if change.has_only_delete_receipts(overlay)? {
+            receipt_bytes = 0;
+        }
+        // Any other receipt is that of a saved write or of an action.
+        let has_request_id = put_limit == Limit::NewPut && receipt_bytes > 0;
+        let total_bytes: u64 = put_bytes + receipt_bytes + other_bytes;
+        let additions = [
+            (put_bytes, put_limit),
+            (if has_request_id { total_bytes } else { 0 }, Limit::RequestId),
+            (total_bytes, total_limit),
+        ];
+        for (added_bytes, limit) in additions {
             if let Some(shortage) = self.find_shortage(overlay, earlier_bytes + added_bytes, added_bytes, limit)?
                 && !change.frees_bytes(overlay, shortage.missing_bytes)?
             {
@@ -238,13 +288,14 @@ impl QuotaEnforcer {
         if added_bytes == 0 {
             return Ok(None);
         }
-        let is_put = !matches!(limit, Limit::Request | Limit::Upload);
+        let is_put = !matches!(limit, Limit::RequestId | Limit::Request | Limit::Upload);
         let reserved_bytes = if is_put { SYSTEM_ALLOWANCE_BYTES } else { 0 };
         if self.disk_allowance_bytes.is_some_and(|allowance_bytes| round_bytes + reserved_bytes > allowance_bytes) {
             // An overwrite takes space until it is compacted, so only a put that at least halves its item passes.
             return Ok(Some(Shortage {
                 missing_bytes: if is_put { 2 * added_bytes } else { added_bytes },
                 usage: None,
+                limit,
             }));
         }
         let count_excess =
@@ -256,7 +307,7 @@ impl QuotaEnforcer {
         let used_bytes = overlay.log.count_live_bytes(limit.get_bytes(quota_bytes).saturating_sub(round_bytes))?;
         let usage = *self.usage.insert(Usage { used_bytes, quota_bytes });
         let missing_bytes = count_excess(usage).min(added_bytes);
-        Ok((missing_bytes > 0).then_some(Shortage { missing_bytes, usage: Some(usage) }))
+        Ok((missing_bytes > 0).then_some(Shortage { missing_bytes, usage: Some(usage), limit }))
     }
 }
 

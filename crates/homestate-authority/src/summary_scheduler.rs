@@ -2,6 +2,8 @@
 //!
 //! A write's own timestamp is its device's, and may be wrong by years. So the authority notes the log's end about once a
 //! week, in shard time, and only in a round that appends anyway. A household that writes nothing does not grow either.
+//!
+//! The request ids of writes are summarized at any age once they take a substantial part of the quota.
 
 use homestate_core::{
     DeviceId, Error, Position, Result,
@@ -13,11 +15,17 @@ use homestate_core::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Authority, Round, overlay::Overlay};
+use super::{Authority, Round, overlay::Overlay, quota_enforcer::QuotaEnforcer};
 
 pub const DEFAULT_SUMMARY_AGE_MS: i64 = 90 * 24 * 3600 * 1000;
 const MARKS_KEY: &str = SystemKey::Ages.get_key();
 const MARKS_PER_AGE: i64 = 12;
+/// The receipts of writes are summarized early once they take the quota divided by this.
+const RECEIPT_QUOTA_DIVISOR: u64 = 16;
+/// Their size is estimated at most once in this many writes.
+const ESTIMATE_INTERVAL_WRITES: Position = 512;
+/// A step of that pass precedes the other rounds after this many writes, which have fewer receipts than it summarizes.
+const STEP_INTERVAL_WRITES: Position = 256;
 
 /// A private item.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -46,6 +54,10 @@ pub(super) struct SummaryScheduler {
     /// `None` until the first round that appends.
     last_mark_ms: Option<i64>,
     pass: Option<SummaryPass>,
+    /// The log's end at the last estimate of the receipts' size.
+    estimate_position: Option<Position>,
+    /// Present during an early pass: the log's end after its last step.
+    step_position: Option<Position>,
 }
 
 impl Authority {
@@ -54,11 +66,19 @@ impl Authority {
         self.summary_age_ms = age_ms;
     }
 
-    /// Reports whether a pass is running. It yields to every other round, and waits for the end of a restore hold.
+    /// Reports whether a pass is running. It waits for the end of a restore hold.
     pub(super) fn is_summary_due(&self) -> bool {
         self.household
             .as_ref()
             .is_some_and(|household| household.summary_scheduler.pass.is_some() && !household.recovery.state.is_held())
+    }
+
+    /// Reports whether the running pass must not yield to the next round, as it otherwise does.
+    pub(super) fn is_summary_urgent(&self) -> bool {
+        self.household.as_ref().is_some_and(|household| {
+            let step_position = household.summary_scheduler.step_position.filter(|_| !household.has_unfinished_step);
+            step_position.is_some_and(|position| self.last_head.position >= position + STEP_INTERVAL_WRITES)
+        }) && !self.is_merging()
     }
 
     pub(super) fn prepare_summary_round(&mut self, log: &mut dyn HouseholdLog, now_ms: i64) -> Result<Round> {
@@ -102,6 +122,19 @@ impl SummaryScheduler {
         Ok(())
     }
 
+    /// Starts an early pass if the household may use half of its quota, and has many receipts.
+    pub fn check_receipts(&mut self, overlay: &mut Overlay<'_>, quota_enforcer: &QuotaEnforcer) -> Result<()> {
+        let head = overlay.get_head_position();
+        if let Some(quota_bytes) = quota_enforcer.find_half_used_quota_bytes()
+            && self.pass.is_none()
+            && self.estimate_position.is_none_or(|position| head >= position + ESTIMATE_INTERVAL_WRITES)
+        {
+            self.pass = SummaryPass::plan_for_write_receipts(overlay, quota_bytes / RECEIPT_QUOTA_DIVISOR)?;
+            (self.estimate_position, self.step_position) = (Some(head), self.pass.as_ref().map(|_| head));
+        }
+        Ok(())
+    }
+
     /// Fills an empty round with the running pass's next step.
     fn continue_pass(&mut self, overlay: &mut Overlay<'_>) -> Result<()> {
         let Some(mut pass) = self.pass.take() else { return Ok(()) };
@@ -114,7 +147,11 @@ impl SummaryScheduler {
         });
         match result {
             Err(error @ Error::Storage(_)) => return Err(error),
-            Ok(()) if !pass.is_finished() => self.pass = Some(pass),
+            Ok(()) if !pass.is_finished() => {
+                self.pass = Some(pass);
+                self.step_position = self.step_position.map(|_| overlay.get_head_position());
+            }
+            _ if self.step_position.take().is_some() => {}
             // Any other failure would repeat in each round. It has changed nothing, and the next mark starts another pass.
             _ => {
                 let mut marks = Marks::load(overlay)?;

@@ -20,9 +20,11 @@ pub const QUOTA_KEY: &str = SystemKey::Quota.get_key();
 pub enum Limit {
     /// Puts that are not saved yet.
     NewPut,
+    /// The request ids of writes, which nothing frees.
+    RequestId,
     /// The puts of uploads and of the gate, and the actions that a device decides.
     SavedPut,
-    /// The system items of a request: records, payloads, results, receipts and invites.
+    /// The system items of a request: records, payloads, results and invites.
     Request,
     /// Everything in an upload, deletes and system items included.
     Upload,
@@ -34,6 +36,7 @@ impl Limit {
     pub fn get_bytes(self, quota_bytes: u64) -> u64 {
         let eighth_count = match self {
             Self::NewPut => 8,
+            Self::RequestId => 12,
             Self::SavedPut => 16,
             Self::Request => 17,
             Self::Upload => 18,
@@ -76,6 +79,16 @@ pub fn set_quota(
 pub fn build_quota_error(used_bytes: u64, quota_bytes: u64) -> Error {
     Error::QuotaExceeded(format!(
         "the household's storage quota of {quota_bytes} bytes has no room for this write ({used_bytes} bytes are in \
-         use), so nothing was saved; delete items, or ask the operator to raise the quota"
+         use, including request ids and action records, which no delete frees), so nothing was saved; delete items, or \
+         ask the operator to raise the quota"
+    ))
+}
+
+/// As [`build_quota_error`], for a write that would fit without its request id.
+pub fn build_request_id_error(used_bytes: u64, quota_bytes: u64) -> Error {
+    Error::QuotaExceeded(format!(
+        "the household's storage quota of {quota_bytes} bytes has no room for this write's request_id ({used_bytes} bytes \
+         are in use), so nothing was saved; each request_id is stored permanently and no delete frees it, so ask the \
+         operator to raise the quota, or write without a request_id"
     ))
 }

@@ -246,7 +246,9 @@ fn save_writes(
         device.write(|transaction| {
             transaction.begin_item_access()?;
             match id {
-                Some(id) => id.save_once(transaction, device.get_principal().device, save),
+                Some(id) => {
+                    transaction.save_once(&id, decoded.iter().map(|write| (&*write.key, write.value.is_some())), save)
+                }
                 None => save(transaction),
             }
         })

@@ -4,14 +4,15 @@ use homestate::{
     CloseReason,
     action::{Action, ActionState, ActionWrite, Executor, JsonText, Outcome, Report},
 };
-use homestate_authority::SYSTEM_ALLOWANCE_BYTES;
+use homestate_authority::{Round, SYSTEM_ALLOWANCE_BYTES};
 use homestate_core::{
     Error,
     contract::{self, WriteId},
     item::{CausalContext, PreparedWrite},
-    log::HouseholdLog,
+    log::{HouseholdLog, LogSource},
     request::Request,
     view::ItemView,
+    wire::Message,
 };
 
 use crate::world::*;
@@ -44,7 +45,7 @@ fn get_usage_ratio(world: &mut World) -> f64 {
 
 /// Sends requests until one is refused, and returns their number.
 fn send_until_refused(world: &mut World, build_request: impl Fn(&mut World, usize) -> Request) -> usize {
-    for index in 0..20_000 {
+    for index in 0..40_000 {
         let request = build_request(world, index);
         match world.send_as_operator(request) {
             Err(Error::QuotaExceeded(_)) => return index,
@@ -210,4 +211,120 @@ fn open_session_resends_an_action_after_a_quota_error() {
     world.advance_time(deadline_ms.expect("a retry is scheduled") as i64);
     world.deliver_messages();
     assert_committed(&world.get_status(PHONE, "trip"));
+}
+
+fn build_write_id(request_id: impl ToString) -> WriteId {
+    WriteId::new(request_id.to_string(), &()).unwrap()
+}
+
+fn build_overwrite(world: &mut World, index: usize) -> Request {
+    let write = PreparedWrite { value: Some("v".into()), ..build_delete(world, "counter") };
+    Request::WriteOnce(build_write_id(index), vec![write])
+}
+
+#[test]
+fn request_ids_are_summarized_early_and_still_deduplicate() {
+    for is_saturated in [false, true] {
+        let mut world = create_world(1);
+        world.get_store(LAPTOP).put("video", vec![0; 600_000]).unwrap();
+        world.sync_all();
+        let first = build_overwrite(&mut world, 0);
+        let response = world.send_as_operator(first.clone()).unwrap();
+        let mut max_ratio = 0f64;
+        for index in 1..4000 {
+            let request = build_overwrite(&mut world, index);
+            if !is_saturated {
+                world.send_as_operator(request).unwrap();
+                continue;
+            }
+            // A request is waiting at the start of every round.
+            world.authority.receive(0, Message::Request { id: 0, request });
+            while world.authority.poll_reply(0).is_none() {
+                let round = world.authority.prepare_round(&mut world.log, world.now_ms).unwrap();
+                if let Some(Round::Append(append)) = round {
+                    assert!(world.log.apply(&append).unwrap());
+                }
+                world.authority.finish_round(&mut world.log).unwrap();
+            }
+            max_ratio = max_ratio.max(if index % 100 == 0 { get_usage_ratio(&mut world) } else { 0.0 });
+        }
+        // The receipts alone would add 0.27.
+        assert!(max_ratio.max(get_usage_ratio(&mut world)) < 0.76, "{is_saturated}: {max_ratio}");
+        assert_eq!(world.send_as_operator(first).unwrap(), response);
+    }
+}
+
+#[test]
+fn request_ids_leave_room_for_the_gate_and_block_no_delete() {
+    let mut world = create_world(1);
+    world.send_as_operator(Request::SetQuota { quota_bytes: 2 * QUOTA_BYTES }).unwrap();
+    ["counter", "a", "b"].into_iter().for_each(|key| world.put_from_cloud(key, "v"));
+    world.sync_all();
+    (0..2).for_each(|index| _ = world.get_store(LAPTOP).put(&format!("video/{index}"), vec![0; 780_000]).unwrap());
+    world.sync_all();
+    world.send_as_operator(Request::SetQuota { quota_bytes: QUOTA_BYTES }).unwrap();
+    let count = send_until_refused(&mut world, build_overwrite);
+    assert!(get_usage_ratio(&mut world) <= 1.5, "{}", get_usage_ratio(&mut world));
+    let [request, retry] = [count, 0].map(|index| build_overwrite(&mut world, index));
+    assert!(world.send_as_operator(request).unwrap_err().to_string().contains("without a request_id"));
+    world.send_as_operator(retry).unwrap();
+    world.sync_all();
+
+    let save_on_device = |world: &World, request_id: usize, key: &str, value: Option<&'static str>| {
+        let writes = [homestate::Write { key: key.into(), value: value.map(Into::into), replaces: None }];
+        world.get_store(LAPTOP).write(|transaction| {
+            let keys = [(key, value.is_some())].into_iter();
+            transaction
+                .save_once(&build_write_id(request_id), keys, |transaction| transaction.add_stored_writes(&writes))
+        })
+    };
+    let error = (0..1000).find_map(|index| save_on_device(&world, index, "counter", Some("v")).err());
+    assert!(error.expect("the device refuses").to_string().contains("without a request_id"));
+    let writes = vec![ActionWrite { key: "trip".into(), value: Some("booked".into()) }];
+    assert_committed(&world.submit_and_sync(LAPTOP, Action { writes, ..Action::new("trip", "book") }));
+
+    // Every other limit is exceeded too.
+    send_until_refused(&mut world, |world, index| Request::Write(vec![build_delete(world, &format!("{index:01000}"))]));
+    send_until_refused(&mut world, |_, index| build_submission(Action::new(index.to_string(), "book")));
+    send_until_refused(&mut world, |world, index| Request::Write(vec![build_delete(world, &index.to_string())]));
+    let delete = build_delete(&mut world, "a");
+    world.send_as_operator(Request::WriteOnce(build_write_id("delete"), vec![delete])).unwrap();
+    world.sync_all();
+    save_on_device(&world, 1000, "b", None).unwrap();
+    assert!(save_on_device(&world, 1001, "b", None).is_err());
+    assert!(try_sync(&mut world, LAPTOP));
+    assert!(["a", "b"].iter().all(|key| world.log.get_item(key).unwrap().is_absent()));
+}
+
+/// Known issue, rank 3: Each process that writes adds an entry to the household's actor table for good, outside the quota.
+#[test]
+#[should_panic(expected = "the actor table grows")]
+fn known_issue_actor_table_grows_with_each_process() {
+    let mut world = create_world(1);
+    for index in 0..200 {
+        world.restart_device(LAPTOP);
+        world.get_store(LAPTOP).put("counter", index.to_string()).unwrap();
+        world.sync(LAPTOP);
+    }
+    world.log.compact().unwrap();
+    let actor_count = world.log.get_actor_changes(0).unwrap().len();
+    assert!(actor_count < 100, "the actor table grows to {actor_count} entries for one item");
+}
+
+/// Known issue, rank 3: At twice the quota a device's upload waits, although its later deletes free more than it adds.
+#[test]
+#[should_panic(expected = "the upload waits")]
+fn known_issue_backlog_that_shrinks_on_balance_waits_at_twice_the_quota() {
+    let mut world = create_world(3);
+    world.get_store(LAPTOP).put("video/old", vec![0; 450_000]).unwrap();
+    world.sync_all();
+    world.get_store(LAPTOP).put("video/new", vec![0; 400_000]).unwrap();
+    world.get_store(LAPTOP).delete("video/old").unwrap();
+    world.get_store(PHONE).put("video/phone", vec![0; 550_000]).unwrap();
+    world.get_store(WATCH).put("video/watch", vec![0; 550_000]).unwrap();
+    let write =
+        PreparedWrite { key: "video/cloud".into(), value: Some(vec![0; 400_000].into()), basis: Default::default() };
+    world.send_as_operator(Request::Write(vec![write])).unwrap();
+    [PHONE, WATCH].into_iter().for_each(|index| world.sync(index));
+    assert!(try_sync(&mut world, LAPTOP), "the upload waits");
 }

@@ -13,7 +13,11 @@ use crate::{
     leaf::read_leaves,
     membership::list_removed_devices,
     model::{
-        ACTION_PREFIX, ActionId, WriteId, idempotency::IDEMPOTENCY_PREFIX, record::decode_entry, write::RECEIPT_PREFIX,
+        ACTION_PREFIX, ActionId, WriteId,
+        content_hash::shorten_hash,
+        idempotency::IDEMPOTENCY_PREFIX,
+        record::decode_entry,
+        write::{RECEIPT_PREFIX, Receipt},
     },
     system,
     view::{ItemView, Transaction},
@@ -22,6 +26,8 @@ use crate::{
 const VERDICT_PREFIX: &str = system::SystemKey::Verdict.get_prefix();
 /// The items that one step reads.
 const STEP_ITEM_COUNT: usize = 256;
+/// The receipts from which the size of all is estimated.
+const SAMPLE_ITEM_COUNT: usize = 128;
 
 /// Returns the entries that replace an item, or `None` if it must stay.
 type Summarize = fn(&mut dyn ItemView, &Item) -> Result<Option<Vec<Entry>>>;
@@ -34,13 +40,16 @@ const PHASES: [(&str, Summarize); 4] = [
     (VERDICT_PREFIX, summarize_verdict),
 ];
 
+const WRITE_RECEIPT_PHASES: [(&str, Summarize); 1] = [(RECEIPT_PREFIX, summarize_write_receipt)];
+
 #[derive(Debug)]
 pub struct SummaryPass {
     /// An item is old if no live version follows this position.
     pub position: Position,
     /// Of the items that stay whatever their age.
     kept_keys: BTreeSet<String>,
-    phase_index: usize,
+    /// The unfinished ones.
+    phases: &'static [(&'static str, Summarize)],
     after_key: Option<String>,
 }
 
@@ -54,19 +63,39 @@ impl SummaryPass {
                 WriteId::for_success(&id.request_id).build_receipt_key(id.device)?,
             ]);
         }
-        Ok(Self { position, kept_keys, phase_index: 0, after_key: None })
+        Ok(Self { position, kept_keys, phases: &PHASES, after_key: None })
+    }
+
+    /// Returns a pass over the receipts of the callers' writes, whatever their age, if those have about `min_bytes` or more.
+    pub fn plan_for_write_receipts(view: &mut dyn ItemView, min_bytes: u64) -> Result<Option<Self>> {
+        let (items, mut sample_bytes) = (view.list_items(RECEIPT_PREFIX, None, SAMPLE_ITEM_COUNT)?, 0);
+        for item in &items {
+            if summarize_write_receipt(view, item).is_ok_and(|entries| entries.is_some()) {
+                sample_bytes += item.iter_values().map(|value| item.key.len() + value.len()).sum::<usize>();
+            }
+        }
+        // The keys are uniform hashes, so the last one tells the sample's share of all.
+        let last_hash = items.get(SAMPLE_ITEM_COUNT - 1).and_then(|item| parse_key_hash(&item.key)).unwrap_or(u64::MAX);
+        let is_due = (sample_bytes as u128) << u64::BITS > u128::from(min_bytes) * u128::from(last_hash);
+        let position = view.get_knowledge()?.cursor.position;
+        Ok(is_due.then(|| Self {
+            position,
+            kept_keys: BTreeSet::new(),
+            phases: &WRITE_RECEIPT_PHASES,
+            after_key: None,
+        }))
     }
 
     pub fn is_finished(&self) -> bool {
-        self.phase_index == PHASES.len()
+        self.phases.is_empty()
     }
 
     /// Stores the summaries of the next items, and returns those items. The same transaction must retire them.
     pub fn run_step(&mut self, transaction: &mut dyn Transaction) -> Result<Vec<Item>> {
-        let (prefix, summarize) = PHASES[self.phase_index];
+        let (prefix, summarize) = self.phases[0];
         let items = transaction.list_items(prefix, self.after_key.as_deref(), STEP_ITEM_COUNT)?;
         self.after_key = items.get(STEP_ITEM_COUNT - 1).map(|item| item.key.clone());
-        self.phase_index += usize::from(self.after_key.is_none());
+        self.phases = &self.phases[usize::from(self.after_key.is_none())..];
         let (mut entries, mut replaced_items) = (Vec::new(), Vec::new());
         let mut leaves = read_leaves(transaction)?.0;
         if !leaves.is_empty() {
@@ -134,6 +163,18 @@ fn summarize_receipt(_view: &mut dyn ItemView, item: &Item) -> Result<Option<Vec
         entries.extend(receipt.map(|receipt| Some((hash, Summary::for_receipt(&receipt, kind)?))));
     }
     Ok(entries.into_iter().collect())
+}
+
+/// Leaves the receipts of a report and of `writes_on_success`, which their action may still change. Only their hashes are
+/// shortened already.
+fn summarize_write_receipt(view: &mut dyn ItemView, item: &Item) -> Result<Option<Vec<Entry>>> {
+    for value in item.iter_values() {
+        let Receipt { content_hash, versions, .. } = system::decode_value(value)?;
+        if versions.is_empty() || shorten_hash(content_hash) == content_hash {
+            return Ok(None);
+        }
+    }
+    summarize_receipt(view, item)
 }
 
 /// Nothing remains of an approval once its action has a summary.

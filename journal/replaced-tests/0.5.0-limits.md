@@ -21,3 +21,5 @@ Model-labelled, by a model that did not write the changes.
 
 `send_until_refused` in `tests/actions/quota.rs` gives up after 40,000 requests in place of 20,000. [Early summaries](../bugs/request-ids-exhaust-quota.md) make an id
 a quarter of its size, so 20,000 reach only 1.29 times the quota. The refusal and the usage are asserted as before.
+
+A second model has read this change: as strict. The count only ends a loop without a refusal, and the bound on the usage is the same.

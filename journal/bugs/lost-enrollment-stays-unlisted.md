@@ -10,4 +10,4 @@
 - **Failed attempt:** Awaiting a placeholder in the next restore. The stores of three replication property tests neither enroll nor
   report, so their holds never ended. A [later fix](placeholder-device-is-not-awaited.md) makes them report.
 - **Limits:** Its name is `unknown`. A relayed session does not carry its key, so until a store reports its record, a
-  [new issuer](../archive-register.md) still locks it out. A renewal has the key, and could store it.
+  [new issuer](../archive-register.md) still locks it out. Storing the key [would keep a thief's device too](k45-new-issuer-locks-out-unknown-device.md).

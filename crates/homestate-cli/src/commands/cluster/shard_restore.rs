@@ -27,6 +27,8 @@ use crate::output::Output;
 /// A shard counts as stalled only if no election ends that within this time.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(5);
 const STATUS_INTERVAL: Duration = Duration::from_millis(250);
+/// Each recreation waits for the status of every node, which concurrent requests share.
+const RECREATION_BATCH_SIZE: usize = 32;
 
 pub(super) async fn restore_stalled_shards(directory: &ClusterDirectory, args: &RestoreArgs) -> Result<Output> {
     let client = &directory.build_survivor_client().await?;
@@ -123,9 +125,14 @@ pub(super) async fn restore_stalled_shards(directory: &ClusterDirectory, args: &
         directory.check_untracked_credentials(&stored, apis, args.reset_credentials)?;
     }
     directory.repeat_revocations(client, &archived_revocations).await?;
-    for &shard in stalled_shards.iter().rev().filter(|shard| **shard != METADATA_SHARD) {
-        let candidates = select_survivor(get_survivors(shard)).map_or(up_nodes.clone(), |node| vec![node]);
-        recreate_group(client, shard, candidates).await?;
+    let data_shards = Vec::from_iter(stalled_shards.iter().copied().filter(|shard| *shard != METADATA_SHARD));
+    for batch in data_shards.chunks(RECREATION_BATCH_SIZE) {
+        let recreations = batch.iter().map(|&shard| {
+            let candidates = select_survivor(get_survivors(shard)).map_or(up_nodes.clone(), |node| vec![node]);
+            recreate_group(client, shard, candidates)
+        });
+        // No request is left in flight after an error, because the repeated command may choose another node.
+        futures::future::join_all(recreations).await.into_iter().collect::<Result<()>>()?;
     }
     let client = &if args.reset_credentials {
         directory.reset_credentials(client).await?;

@@ -61,6 +61,11 @@ pub trait StateMachine: Send + Sync + 'static {
     /// It must be 0 for the shards of a new cluster, even if they hold restored data.
     fn get_durable_index(&self, shard: ShardId) -> u64;
 
+    /// Whether any data of `shard` is stored, even unusable data. It is removed once a leader does not need it.
+    fn has_stored_data(&self, shard: ShardId) -> bool {
+        self.get_durable_index(shard) > 0
+    }
+
     /// *Non-blocking.* Polled at every tick.
     fn get_health(&self) -> StateMachineHealth {
         StateMachineHealth::default()

@@ -112,6 +112,10 @@ impl StateMachine for StorageStateMachine {
         self.storage.get_durable_index(shard)
     }
 
+    fn has_stored_data(&self, shard: ShardId) -> bool {
+        self.storage.get_durable_index(shard) > 0 || self.storage.has_abandoned_files(shard)
+    }
+
     fn get_health(&self) -> StateMachineHealth {
         let damaged_households = self.storage.list_damaged_households().into_iter();
         let unreadable_households = self.storage.list_unreadable_households().into_iter();

@@ -329,18 +329,10 @@ impl Threads {
         let manifests = node.list_manifests();
         let delete_leftover_files = move |node: &Node| {
             let is_running = || !node.signals.state.lock().is_stopping;
-            let mut is_complete = true;
             for directory in unnamed_directories.iter().take_while(|_| is_running()) {
                 if let Err(error) = directory.remove_directory().with_path(directory) {
                     tracing::warn!(%error, "cannot delete a directory that the last process left");
-                    is_complete = false;
                 }
-            }
-            if is_complete
-                && is_running()
-                && let Err(error) = node.delete_damaged_catalog()
-            {
-                tracing::warn!(%error, "cannot delete the damaged catalog");
             }
             let manifests = manifests.into_iter().take_while(|_| is_running());
             manifests.for_each(|(household, manifest)| node.delete_leftover_files(&household, manifest));
@@ -348,13 +340,6 @@ impl Threads {
         if let Some(interval) = node.options.checkpoint_interval {
             threads.spawn("storage-write", move |node| node.run_checkpoint_thread(interval))?;
             threads.spawn("storage-compact", move |node| {
-                while node.awaits_rebuild() {
-                    let mut state = node.signals.state.lock();
-                    if state.is_stopping {
-                        return;
-                    }
-                    node.signals.job_queued.wait_for(&mut state, RETRY_INTERVAL);
-                }
                 delete_leftover_files(node);
                 node.run_maintenance_thread(interval / 2);
             })?;
@@ -362,7 +347,7 @@ impl Threads {
                 lower_thread_priority();
                 node.run_scrub_thread();
             })?;
-        } else if !node.awaits_rebuild() {
+        } else {
             delete_leftover_files(node);
         }
         Ok(threads)

@@ -161,6 +161,7 @@ impl Node {
     }
 
     pub(crate) fn checkpoint(&self) -> Result<()> {
+        self.delete_abandoned_directories(|shard| self.find_shard(shard).is_some());
         let writer = &mut *self.writer.lock();
         let result = self.write_checkpoint(writer);
         self.has_failed_sync.fetch_or(matches!(result, Err(StorageError::SyncFailed(_))), Ordering::Relaxed);

@@ -54,7 +54,7 @@ impl Storage {
         let has_events = self.clear_events(id.shard)? && self.clear_events(id.shard)?;
         self.checkpoint()?;
         let is_affected = |other: HouseholdId| other == id || (other.shard == id.shard && is_event_segment(other));
-        let is_damaged = self.node.is_damaged(id) || self.node.has_damaged_catalog();
+        let is_damaged = self.node.is_damaged(id) || self.has_abandoned_files(id.shard);
         Ok(!has_events && !is_due() && !is_damaged && !self.node.writer.lock().has_cleanup(is_affected))
     }
 

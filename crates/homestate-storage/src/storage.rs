@@ -27,7 +27,7 @@ use crate::{
     event_log::OpenEvents,
     format::catalog::LogState,
     household::{Household, HouseholdState},
-    lost_catalog::open_catalog,
+    lost_catalog::{AbandonedDirectories, open_catalog},
     maintenance::Job,
     outbox_index::OutboxIndex,
     shard_record::ShardRecord,
@@ -61,6 +61,8 @@ pub(crate) struct Node {
     pub change_count: AtomicU64,
     pub committed_change_count: AtomicU64,
     pub has_failed_sync: AtomicBool,
+    /// `Some` while a damaged catalog is kept. No other lock is taken while it is held.
+    pub abandoned_directories: Mutex<Option<AbandonedDirectories>>,
     /// What the running imports have yet to write.
     pub incoming_bytes: AtomicU64,
     /// The inodes that the running imports have claimed.
@@ -185,6 +187,7 @@ impl Storage {
             change_count: AtomicU64::new(0),
             committed_change_count: AtomicU64::new(0),
             has_failed_sync: AtomicBool::new(false),
+            abandoned_directories: Mutex::default(),
             incoming_bytes: AtomicU64::new(0),
             incoming_inode_count: AtomicU64::new(0),
             claim_lock: Mutex::default(),
@@ -194,7 +197,8 @@ impl Storage {
             options,
             _lock_file: lock_file,
         });
-        let unnamed_directories = node.reconcile_directories()?;
+        let mut unnamed_directories = node.reconcile_directories()?;
+        node.keep_abandoned_directories(&mut unnamed_directories)?;
         node.list_shards().iter().for_each(|(_, shard)| node.discard_archived_logs(shard));
         node.queue_due_jobs();
         Ok(Self { threads: Arc::new(Threads::start(&node, unnamed_directories)?), node })
@@ -223,6 +227,7 @@ impl Storage {
 
     /// Durably deletes this node's replica of `shard`. No `apply` to it may run concurrently.
     pub fn remove_shard(&self, shard: u32) -> Result<()> {
+        self.node.delete_abandoned_directories(|other| other == shard);
         self.node.replace_shard(shard, None)
     }
 

@@ -247,6 +247,42 @@ fn replicated_node_replaces_a_damaged_catalog_and_keeps_its_files_until_a_peer_h
 }
 
 #[test]
+fn files_of_a_damaged_catalog_stay_until_their_own_shard_is_rebuilt_or_removed() {
+    let (directory, source_directory) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    drop(create_household(directory.path()));
+    let old_paths = list_files(&directory.path().join("households"));
+    fs::write(directory.path().join("catalog"), b"garbage").unwrap();
+    let source = Storage::open(source_directory.path(), build_manual_options()).unwrap();
+    source.advance(SHARD + 1, 1);
+    let open = || Storage::open(directory.path(), StorageOptions { is_replicated: true, ..build_manual_options() });
+    for _ in 0..2 {
+        let storage = open().unwrap();
+        let mut import = storage.import_shard(SHARD + 1);
+        copy_stream(&source.export_shard(SHARD + 1).unwrap(), &mut import);
+        import.finish().unwrap();
+        storage.remove_shard(SHARD + 2).unwrap();
+        assert!(old_paths.iter().all(|path| path.exists()));
+    }
+    open().unwrap().remove_shard(SHARD).unwrap();
+    assert!(!old_paths.iter().any(|path| path.exists()) && !directory.path().join("catalog.corrupt").exists());
+}
+
+#[test]
+fn catalog_that_is_unreadable_for_a_while_is_kept() {
+    let file_system = Arc::new(MemoryFileSystem::default());
+    let options = || StorageOptions { is_replicated: true, file_system: file_system.clone(), ..build_manual_options() };
+    let storage = Storage::open("/data", options()).unwrap();
+    let append = build_append(&mut MemoryLog::default(), 1, &[vec![Write::put("key", "value")]]);
+    storage.apply(SHARD, 1, HOUSEHOLD, append).unwrap();
+    storage.checkpoint().unwrap();
+    drop(storage);
+    file_system.fail_reads(Path::new("/data/catalog"), u32::MAX).unwrap();
+    assert!(matches!(Storage::open("/data", options()), Err(StorageError::Io { .. })));
+    file_system.fail_reads(Path::new("/data/catalog"), 0).unwrap();
+    assert_eq!(Storage::open("/data", options()).unwrap().list_households(SHARD), [HOUSEHOLD]);
+}
+
+#[test]
 fn a_directory_has_one_owner() {
     let directory = TempDir::new().unwrap();
     let _storage = Storage::open(directory.path(), build_manual_options()).unwrap();

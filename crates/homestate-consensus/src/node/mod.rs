@@ -238,7 +238,7 @@ impl Node {
         if self.tick_count.is_multiple_of(MAINTENANCE_TICK_COUNT) {
             self.replicas.broadcast_leader_list(&mut self.context);
             self.truncate_logs(&get_durable_index);
-            self.replicas.query_orphans(&get_durable_index, &mut self.context);
+            self.replicas.query_orphans(&|shard| state_machine.has_stored_data(shard), &mut self.context);
             self.shard_bytes = state_machine.list_shard_bytes();
             self.request_automatic_changes();
             self.tick_balancer();

@@ -85,10 +85,10 @@ impl Replicas {
 
     /// An orphan is state machine data with no replica, left by a crash during an installation or a removal, or by
     /// the loss of the WAL. It may be the last copy, so it is kept until a leader is found that does not need it.
-    pub fn query_orphans(&mut self, get_durable_index: &dyn Fn(ShardId) -> u64, context: &mut Context) {
+    pub fn query_orphans(&mut self, has_stored_data: &dyn Fn(ShardId) -> bool, context: &mut Context) {
         let shard_count = context.map.shard_count;
         let unscanned = std::mem::replace(&mut self.scanned_shard_count, shard_count)..shard_count;
-        self.orphans.extend(unscanned.filter(|shard| get_durable_index(*shard) > 0));
+        self.orphans.extend(unscanned.filter(|shard| has_stored_data(*shard)));
         self.orphans.retain(|shard| self.by_shard.get(shard).is_none_or(|replica| replica.is_witness));
         for &shard in &self.orphans {
             for node in context.get_targets(shard) {

@@ -230,10 +230,8 @@ impl ShardImport {
         if shard != self.shard {
             return Err(StorageError::InvalidSnapshot(format!("it holds shard {shard}, expected {}", self.shard)));
         }
-        if self.node.awaits_rebuild() {
-            // The snapshot may need the space of the files that a damaged catalog has left.
-            self.node.mark_dirty();
-        }
+        // The sender has a copy, which may need the space of the files that a damaged catalog has left.
+        self.node.delete_abandoned_directories(|other| other == shard);
         let required_bytes = households.iter().flat_map(|(_, _, files)| files).map(|file| file.length).sum();
         self.claim_inodes(households.iter().map(|(_, _, files)| 1 + files.len() as u64).sum())?;
         self.claim_space(required_bytes, applied_index, &households.iter().map(|(id, _, _)| *id).collect())?;

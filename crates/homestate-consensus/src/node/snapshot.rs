@@ -36,6 +36,8 @@ pub(super) struct SnapshotReceiver {
     incoming: BTreeMap<ShardId, Incoming>,
     /// The sender and the id of each shard's last transfer that has found no slot.
     waiting: BTreeMap<ShardId, (NodeId, u64)>,
+    /// The sender and the header of each `StartLearner` whose [`Task::ClearShard`] is running.
+    pending_learners: BTreeMap<ShardId, (NodeId, SnapshotHeader)>,
 }
 
 impl Incoming {
@@ -170,6 +172,15 @@ impl Node {
                     incoming.is_awaiting_durability = true;
                 }
             }
+            TaskResult::ShardCleared { shard, has_succeeded } => {
+                if let Some((sender, header)) = self.snapshot_receiver.pending_learners.remove(&shard)
+                    && has_succeeded
+                    && self.may_start_learner(sender, &header)
+                {
+                    self.replicas.orphans.remove(&shard);
+                    self.install_replica(header);
+                }
+            }
             TaskResult::CheckpointEnded | TaskResult::RepairBegun { .. } | TaskResult::PartAbsent { .. } => {}
         }
     }
@@ -284,17 +295,37 @@ impl Node {
         }
     }
 
-    /// The replica starts with an empty log, so the node must have no data of the shard.
+    /// The replica starts with an empty log, so the state of a damaged replica or of an orphan is deleted first. Neither
+    /// can be used, and the sender's snapshot would replace it.
     pub(super) fn receive_learner_start(&mut self, sender: NodeId, header: SnapshotHeader) {
-        let (shard, replicas) = (header.shard, &self.replicas);
-        let is_empty = (shard == METADATA_SHARD || shard < replicas.scanned_shard_count)
-            && !replicas.contains_key(&shard)
-            && !replicas.tombstones.contains_key(&shard)
-            && !replicas.orphans.contains(&shard)
-            && !self.snapshot_receiver.is_receiving(shard);
-        if is_empty && header.position == LogPosition::default() && may_install(&header, sender, &self.context) {
+        let shard = header.shard;
+        if !self.may_start_learner(sender, &header) {
+            return;
+        }
+        if shard != METADATA_SHARD && (self.replicas.contains_key(&shard) || self.replicas.orphans.contains(&shard)) {
+            self.repairs.close_shard_repairs(shard, &mut self.context);
+            self.snapshot_receiver.pending_learners.insert(shard, (sender, header));
+            self.context.outputs.push(Output::Task(Task::ClearShard { shard }));
+        } else {
             self.install_replica(header);
         }
+    }
+
+    fn may_start_learner(&self, sender: NodeId, header: &SnapshotHeader) -> bool {
+        let (shard, replicas) = (header.shard, &self.replicas);
+        let is_replaceable = |local: &Replica| {
+            local.id == header.recipient
+                && local.is_damaged
+                // A later membership may have promoted it.
+                && local.get_state().membership.version <= header.membership.version
+        };
+        (shard == METADATA_SHARD || shard < replicas.scanned_shard_count)
+            && replicas.get(&shard).is_none_or(is_replaceable)
+            && !replicas.tombstones.contains_key(&shard)
+            && !self.snapshot_receiver.is_receiving(shard)
+            && !self.snapshot_receiver.pending_learners.contains_key(&shard)
+            && header.position == LogPosition::default()
+            && may_install(header, sender, &self.context)
     }
 
     /// Completes each installation whose own checkpoint failed, once a later one has succeeded.

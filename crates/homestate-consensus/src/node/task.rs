@@ -54,6 +54,10 @@ pub enum Task {
     RemoveShard {
         shard: ShardId,
     },
+    /// As `RemoveShard`, with the result `ShardCleared`.
+    ClearShard {
+        shard: ShardId,
+    },
 }
 
 impl Task {
@@ -66,7 +70,7 @@ impl Task {
             | Self::ReadChunk { transfer_id, .. }
             | Self::WriteChunk { transfer_id, .. }
             | Self::CloseTransfer { transfer_id } => Some(transfer_id),
-            Self::Checkpoint | Self::RemoveShard { .. } => None,
+            Self::Checkpoint | Self::RemoveShard { .. } | Self::ClearShard { .. } => None,
         }
     }
 
@@ -78,7 +82,8 @@ impl Task {
             | Self::FindPart { shard, .. }
             | Self::BeginRepair { shard, .. }
             | Self::WriteChunk { shard, .. }
-            | Self::RemoveShard { shard } => Some(shard),
+            | Self::RemoveShard { shard }
+            | Self::ClearShard { shard } => Some(shard),
             Self::Checkpoint | Self::ReadChunk { .. } | Self::CloseTransfer { .. } => None,
         }
     }
@@ -88,6 +93,10 @@ impl Task {
 pub enum TaskResult {
     /// Successful or not: the durable indexes tell.
     CheckpointEnded,
+    ShardCleared {
+        shard: ShardId,
+        has_succeeded: bool,
+    },
     SnapshotOpened {
         transfer_id: u64,
         index: u64,
@@ -127,7 +136,7 @@ pub enum TaskResult {
 impl TaskResult {
     pub(super) fn get_transfer_id(&self) -> Option<u64> {
         match *self {
-            Self::CheckpointEnded => None,
+            Self::CheckpointEnded | Self::ShardCleared { .. } => None,
             Self::SnapshotOpened { transfer_id, .. }
             | Self::ChunkRead { transfer_id, .. }
             | Self::ChunkWritten { transfer_id, .. }
@@ -151,6 +160,7 @@ impl TaskRunner {
     pub fn run_task(&mut self, task: Task, state_machine: &dyn StateMachine) -> Option<TaskResult> {
         let mut failure = match task {
             Task::Checkpoint => Some(TaskResult::CheckpointEnded),
+            Task::ClearShard { shard } => Some(TaskResult::ShardCleared { shard, has_succeeded: false }),
             Task::CloseTransfer { .. } => None,
             _ => task.get_transfer_id().map(|transfer_id| TaskResult::TransferFailed { transfer_id }),
         };
@@ -234,6 +244,10 @@ impl TaskRunner {
             Task::RemoveShard { shard } => {
                 state_machine.remove_shard(shard)?;
                 None
+            }
+            Task::ClearShard { shard } => {
+                state_machine.remove_shard(shard)?;
+                Some(TaskResult::ShardCleared { shard, has_succeeded: true })
             }
         })
     }

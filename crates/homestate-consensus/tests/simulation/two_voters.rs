@@ -228,6 +228,35 @@ fn confirmed_survivor_replaces_the_lost_voter_with_an_emptied_learner() {
 }
 
 #[test]
+fn confirmed_survivor_replaces_the_lost_voter_with_a_learner_that_has_lost_its_log_or_its_state() {
+    for (loses_log, loses_leader) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut world, [leader, follower, demoted]) =
+            start_world(3, Options { retained_log_bytes: 0, ..Options::default() });
+        world.commit_entry(0, 8);
+        world.run_for(30_000);
+        world.kill_node(demoted);
+        world.run_for(2_000);
+        world.commit_entry(0, 8);
+        world.run_for(5_000);
+        let (lost, survivor) = if loses_leader { (leader, follower) } else { (follower, leader) };
+        world.cut_power(lost);
+        let mut disk = world.get_machine(demoted).disk.copy_durable_state();
+        assert!(disk.state_machine.get_applied_index(0) > 0);
+        match loses_log {
+            true => disk.file_system = Default::default(),
+            false => disk.state_machine = Default::default(),
+        }
+        world.restart_with_disk(demoted, &disk);
+        world.run_for(5_000);
+        assert!(world.get_status().stalled_shards.contains(&0));
+
+        confirm_disks(&mut world, &[survivor, demoted]);
+        assert!(world.commit_entry(0, 8) < 3_000);
+        heal_and_check(&mut world);
+    }
+}
+
+#[test]
 fn emptied_learner_that_may_have_been_promoted_replaces_no_lost_voter() {
     let (mut world, [leader, follower, promoted]) = start_world(3, Options::default());
     world.set_paused(promoted, true);

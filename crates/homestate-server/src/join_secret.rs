@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail};
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 use serde::{Deserialize, Serialize};
 
-use crate::{config::Config, credentials::NodeSecrets, files, launcher::check_zone};
+use crate::{config::Config, credentials::NodeSecrets, files, launcher::check_zone, restart};
 
 /// Its number is the format version.
 const PREFIX: &str = "homestate-join-1.";
@@ -50,7 +50,7 @@ fn decode_join_secret(text: &str) -> Result<JoinSecret> {
 /// Relative paths in the configuration start at the directory of the settings, or else at that of the secret.
 pub fn load_join_secret(options: &JoinOptions) -> Result<(Config, NodeSecrets)> {
     let secret_file = &options.secret_file;
-    let JoinSecret { config, secrets } = decode_join_secret(&files::read_text(secret_file)?)
+    let JoinSecret { config, secrets } = decode_join_secret(&restart::read_join_secret(secret_file)?)
         .with_context(|| format!("{} is not the output of `cluster show-join-secret`", secret_file.display()))?;
     let source = options.settings_file.as_ref().unwrap_or(secret_file);
     let settings = options.settings_file.as_deref().map(files::read_toml).transpose()?.unwrap_or_default();

@@ -6,7 +6,7 @@ use homestate_consensus::{Clock, ClusterChange, ClusterMap, CommandId, Consensus
 use homestate_core::{escrow::Directive, system};
 use tokio::sync::watch;
 
-use crate::{Node, NodeError, NodeResult};
+use crate::{Node, NodeError, NodeId, NodeResult};
 
 pub(crate) const DIRECTIVE_RECORD: &str = "directive";
 pub(crate) const OUTBOX_PAUSED_RECORD: &str = "outbox_paused";
@@ -99,6 +99,11 @@ impl Settings {
 
     /// With `needs_every_shard`, it also waits until no shard can have a leader without `change`.
     pub async fn commit_change(&self, change: ClusterChange, needs_every_shard: bool) -> NodeResult<()> {
+        self.propagate_change(change, needs_every_shard).await.map(drop)
+    }
+
+    /// As [`Self::commit_change`]. Returns the nodes that are not known to have `change`.
+    pub async fn propagate_change(&self, change: ClusterChange, needs_every_shard: bool) -> NodeResult<Vec<NodeId>> {
         let version = self.consensus.change_cluster(change).await?.version;
         let deadline = tokio::time::Instant::now() + PROPAGATION_TIMEOUT;
         loop {
@@ -109,7 +114,10 @@ impl Settings {
             let is_unconfirmed = |shard: &u32| needs_every_shard && status.min_map_versions[*shard as usize] < version;
             let shards: Vec<_> = (0..status.shard_count).filter(is_unconfirmed).collect();
             let cause = match (nodes.is_empty(), shards.is_empty()) {
-                (true, true) => return Ok(()),
+                (true, true) => {
+                    let unreached = status.nodes.iter().filter(|node| !node.up || node.map_version < version);
+                    return Ok(unreached.map(|node| node.id).collect());
+                }
                 (false, true) => format!("has not reached nodes {nodes:?}"),
                 (_, false) => format!(
                     "applies on the reachable nodes, but shards {shards:?} have no reachable quorum and may run without \

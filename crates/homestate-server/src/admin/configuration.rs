@@ -105,6 +105,12 @@ pub struct RevokeNode {
     pub force: bool,
 }
 
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+pub struct NodeRevoked {
+    /// The other nodes that have not confirmed the revocation. They may accept the node until they rejoin the rest.
+    pub unreached_nodes: Vec<NodeId>,
+}
+
 pub(super) async fn change_nodes(node: &Node, command: CommandId, change: ClusterChange) -> NodeResult<Json<Done>> {
     node.settings.change_cluster(ClusterChange::Command(command, change.clone().into())).await?;
     tracing::info!(?change, "changed the cluster");
@@ -189,13 +195,18 @@ pub async fn revoke_node(
     State(node): State<Arc<Node>>,
     Path(id): Path<NodeId>,
     JsonBody(RevokeNode { force }): JsonBody<RevokeNode>,
-) -> NodeResult<Json<Done>> {
-    node.archive_setting_change(commit_revocation(&node, id, force)).await.map(|()| Json(Done {}))
+) -> NodeResult<Json<NodeRevoked>> {
+    let mut unreached_nodes = Vec::new();
+    let revocation = async { commit_revocation(&node, id, force).await.map(|nodes| unreached_nodes = nodes) };
+    node.archive_setting_change(revocation).await?;
+    unreached_nodes.retain(|other| *other != id && !node.consensus.is_node_revoked(*other));
+    Ok(Json(NodeRevoked { unreached_nodes }))
 }
 
-async fn commit_revocation(node: &Node, id: NodeId, force: bool) -> NodeResult<()> {
+/// Returns the nodes that are not known to have the revocation.
+async fn commit_revocation(node: &Node, id: NodeId, force: bool) -> NodeResult<Vec<NodeId>> {
     // A revocation is final, so a late copy is harmless. One that another has overtaken is checked again.
-    loop {
+    let unreached_nodes = loop {
         let command = CommandId { id: rand::random(), map_version: node.consensus.get_cluster_map().version };
         let is_safe = match find_node_to_revoke(node, id).await {
             Err(NodeError::Core(Error::NotFound(_))) if force && u32::try_from(id).is_ok() => true,
@@ -208,15 +219,15 @@ async fn commit_revocation(node: &Node, id: NodeId, force: bool) -> NodeResult<(
         }
         match node
             .settings
-            .commit_change(ClusterChange::Command(command, ClusterChange::RevokeNode(id).into()), !force)
+            .propagate_change(ClusterChange::Command(command, ClusterChange::RevokeNode(id).into()), !force)
             .await
         {
             Err(NodeError::Conflict(_)) => {}
             result => break result?,
         }
-    }
+    };
     tracing::info!(node = id, force, "revoked a node");
-    Ok(())
+    Ok(unreached_nodes)
 }
 
 pub async fn set_shard_count(

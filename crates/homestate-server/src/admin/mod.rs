@@ -61,7 +61,7 @@ pub use self::{
     backup_types::*,
     client::{AdminClient, AdminError},
     command::COMMAND_HEADER,
-    configuration::{AcceptedTokens, ClusterConfiguration, NewDeviceIssuer, RevokeNode, WebhookTargets},
+    configuration::{AcceptedTokens, ClusterConfiguration, NewDeviceIssuer, NodeRevoked, RevokeNode, WebhookTargets},
     household_list::{HouseholdPage, ListHouseholds, ListedHousehold},
     placement::{ShardList, ShardSummary, ShardTargets},
     quota::{QuotaUsage, SetQuota},
@@ -97,7 +97,7 @@ fn build_routes() -> Routes {
             "Move a node's replicas to the other nodes.")
         .add::<(), Done, _>(Method::DELETE, "/cluster/nodes/{node}", remove_node,
             "Forget and revoke a drained node.")
-        .add::<RevokeNode, Done, _>(Method::POST, "/cluster/nodes/{node}/revoke", revoke_node,
+        .add::<RevokeNode, NodeRevoked, _>(Method::POST, "/cluster/nodes/{node}/revoke", revoke_node,
             "Make every node refuse this one now, before its replicas have moved.")
         .add::<ShardCount, Done, _>(Method::PUT, "/cluster/shards", set_shard_count,
             "Raise the shard count, optionally with a placement for the new shards. Refused while an active node is down.")

@@ -9,7 +9,7 @@ use super::{ClusterDirectory, lineage::generate_successor_token};
 use crate::{
     admin::{
         AcceptedTokens, AdminClient, AdminError, ClusterConfiguration, ClusterStatus, Done, MAX_TOKEN_COUNT, Method,
-        NewDeviceIssuer, RevokeNode,
+        NewDeviceIssuer, NodeRevoked, RevokeNode,
     },
     credentials::{self, AUTHORITY_FILE, Api, DEVICE_ISSUER_FILE, NodeSecrets, TokenHash},
     files,
@@ -150,11 +150,12 @@ impl ClusterDirectory {
     }
 
     /// Makes every node refuse `node` at once. The request never goes to that node.
-    pub async fn revoke_node(&mut self, node: crate::NodeId, force: bool) -> Result<()> {
+    pub async fn revoke_node(&mut self, node: crate::NodeId, force: bool) -> Result<NodeRevoked> {
         let client = self.build_admin_client()?.exclude_node(node);
         // A revocation that fails may be committed.
         let result = send_revocation(&client, node, force).await;
-        result.and(self.refresh_nodes(&client).await).map(drop)
+        let refresh = self.refresh_nodes(&client).await;
+        result.and_then(|revocation| refresh.map(|_| revocation))
     }
 
     /// Call it before a restore. Nodes that have lost every disk start from the files on their hosts, and would accept
@@ -307,7 +308,7 @@ pub(super) async fn repeat_revocation(client: &AdminClient, node: crate::NodeId)
     if try_revoke(&single_attempt).await.is_ok() { Ok(()) } else { try_revoke(client).await }
 }
 
-async fn send_revocation(client: &AdminClient, node: crate::NodeId, force: bool) -> Result<Done> {
+async fn send_revocation(client: &AdminClient, node: crate::NodeId, force: bool) -> Result<NodeRevoked> {
     let path = format!("/v1/admin/cluster/nodes/{node}/revoke");
     Ok(client.exclude_node(node).call(Method::POST, &path, &RevokeNode { force }).await?)
 }

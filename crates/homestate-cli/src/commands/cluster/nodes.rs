@@ -247,11 +247,7 @@ pub async fn reissue_node(ReissueArgs { target, host, api_hosts }: ReissueArgs) 
 }
 
 pub async fn revoke_node(RevokeArgs { target: NodeArgs { cluster, node }, force }: RevokeArgs) -> Result<Output> {
-    let mut directory = cluster.open_directory()?;
-    directory.revoke_node(node, force).await?;
-    let status = directory.build_admin_client()?.exclude_node(node).get_cluster_status().await?;
-    let unreached = status.nodes.iter().filter(|other| !other.up && !other.revoked && other.id != node);
-    let unreached_nodes: Vec<_> = unreached.map(|other| other.id).collect();
+    let unreached_nodes = cluster.open_directory()?.revoke_node(node, force).await?.unreached_nodes;
     let refusal = match unreached_nodes.is_empty() {
         true => format!("Every node refuses node {node}"),
         false => format!(

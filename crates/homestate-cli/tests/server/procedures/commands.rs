@@ -305,6 +305,27 @@ async fn forced_revocation_names_the_nodes_that_it_has_not_reached() {
 }
 
 #[tokio::test]
+async fn forced_revocation_on_the_smaller_side_of_a_partition_names_the_larger_side() {
+    let cluster = start_nodes(6, 12).await;
+    expect_success("cluster add-node", cluster.get_path()).await;
+    let mut voters = Vec::new();
+    for node in 1..=6 {
+        let replicas = cluster.admin.get_node_status(node).await.unwrap().replicas;
+        voters.extend(
+            replicas.into_iter().filter(|replica| replica.shard == METADATA_SHARD).map(|replica| replica.voters),
+        );
+    }
+    let partitioned_nodes = &voters[0][..2];
+    partition_nodes(&cluster, partitioned_nodes).await;
+    let expected_nodes = json!(Vec::from_iter((1..=6).filter(|node| !partitioned_nodes.contains(node))));
+    wait_until("the revocation names only the larger side", async || {
+        let (exit_code, document) = cluster.run_command("cluster revoke-node --node 7 --force").await;
+        exit_code == 0 && document["unreached_nodes"] == expected_nodes
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn rotation_drops_the_nodes_that_another_copy_of_the_directory_has_revoked() {
     let cluster = Cluster::start().await;
     let commands = ["cluster rotate-token admin", "cluster replace-device-issuer"];

@@ -98,14 +98,15 @@ impl Context {
 
     /// An empty disk adopts any map, so it gets none from a node that may be superseded: one that knows no leader, and
     /// has heard a foreign member or has not heard all its peers, apart from the metadata group's demoted voters. The
-    /// operator's confirmation of a takeover replaces the unheard peers.
+    /// operator's confirmation of the disk replaces the unheard peers.
     pub fn receive_map_request(&mut self, from: NodeId, replicas: &Replicas) {
         let header = self.peers.get_header(from);
         let is_empty = header.boot_id != 0 && header.identity.disk == DiskIdentity::Empty;
         let learners = replicas.get(&METADATA_SHARD).map_or(&[][..], |replica| &replica.membership.learners);
         let is_demoted = |node: NodeId| learners.iter().any(|learner| learner.get_node() == node);
         let mut peers = self.peers.table.iter().filter(|(node, peer)| peer.is_monitored() && !is_demoted(**node));
-        let is_confirmed = is_empty && replicas.values().any(|replica| replica.takeover.is_some());
+        let is_confirmed = is_empty
+            && replicas.values().any(|replica| replica.takeover.is_some() || replica.recovery.is_disk_confirmed);
         let is_unopposed =
             self.check_no_foreign_member().is_ok() && (is_confirmed || peers.all(|(_, peer)| peer.header.boot_id != 0));
         if !is_empty || !self.leaders.is_empty() || is_unopposed {

@@ -34,7 +34,7 @@ pub(super) struct Recovery {
     pub log_floor: Option<LogPosition>,
     round: Option<QueryRound>,
     /// The operator has vouched for the disk, so a round ends without the unreachable voters.
-    is_disk_confirmed: bool,
+    pub is_disk_confirmed: bool,
     /// The operator has made this replica the only voter in this boot.
     pub is_recreated: bool,
     /// The last node that sent a Raft message during recovery. It may be the only known current member.

@@ -2,6 +2,7 @@
 
 use homestate_consensus::{
     NodeId, Options,
+    node::Request,
     simulation::{Disk, World},
 };
 
@@ -45,6 +46,27 @@ fn remaining_half_continues_with_an_entry_that_only_one_of_its_voters_holds() {
         assert!(world.commit_entry(0, 8) < 5_000);
         heal_and_check(&mut world);
     }
+}
+
+#[test]
+fn remaining_half_that_has_restarted_continues_once_its_disks_are_confirmed() {
+    // With several shards, each node monitors a dead one that is no demoted voter of the metadata group.
+    let (mut world, [dead, emptied, restarted]) = (World::start(1, 6, 6, Options::default()), [1, 2, 3]);
+    world.commit_entry(0, 8);
+    world.check_convergence();
+    list_zone_nodes(dead).for_each(|node| world.cut_power(node));
+    world.run_for(7_000);
+    world.commit_entry(0, 8);
+    list_zone_nodes(emptied).chain(list_zone_nodes(restarted)).for_each(|node| world.cut_power(node));
+    world.run_for(3_000);
+    list_zone_nodes(restarted).for_each(|node| world.start_node(node));
+    empty_zone(&mut world, emptied);
+    world.run_for(5_000);
+    assert_eq!(world.list_leaders(0), []);
+
+    list_zone_nodes(restarted).for_each(|node| drop(world.call(node, Request::ConfirmDisk).unwrap()));
+    assert!(world.commit_entry(0, 8) < 5_000);
+    heal_and_check(&mut world);
 }
 
 #[test]

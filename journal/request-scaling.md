@@ -28,3 +28,22 @@ A run sends the requests in this order to one new household, so the state grows 
 No ratio is near the 100 of quadratic work, and memory grows at most 2.4 times, from about 100 MiB at the start.
 The target for time is missed by a device's transactions (up to 15), by deletes (13), by the service's overwrites after an erasure (12.1) and by one listing (18).
 The cause was not traced, and the noise at this load may be as large as the excess. Not measured: a release build, the change feed, search, approvals and budgets.
+
+## Instruction counts
+
+Millions of instructions under `callgrind`, which the machine's load does not change: one node and one daemon of a dev build, before any erasure, in one run each. Repetitions differed by up to 13%.
+
+| Request | Process | 10,000 | 20,000 | 100,000 | 100,000 / 10,000 | 100,000 / 20,000 (linear: 5) |
+|---|---|---|---|---|---|---|
+| Service: new puts | Node | 325 | 759 | 3,773 | 11.6 | 5.0 |
+| | Daemon | 80 | 200 | 1,274 | 15.9 | 6.4 |
+| Service: overwrites | Node | 742 | 2,705 | 12,531 | 16.9 | 4.6 |
+| | Daemon | 145 | 331 | 2,345 | 16.2 | 7.1 |
+| Service: list of a tenth | Node | 24 | 45 | 223 | 9.3 | 5.0 |
+| Device: new puts | Node | 32 | 161 | 925 | 28.9 | 5.7 |
+| | Daemon | 867 | 1,775 | 11,516 | 13.3 | 6.5 |
+
+- The listing is linear, so its 18 was not a growth of its work.
+- The node's excess is a step and no slope. From 16,384 writes on it indexes the tail, and a lookup then scans a block of the index (`TableCursor::read_entry`, 36% of the overwrites) in place of a hash map.
+- The daemon's excess is real, and open. It is in the blocks of its index: `BlockBuilder::push` and `BlockCursor::decode_entry` grow 20 times or more.
+- Deletes, and a device's overwrites at 100,000, were not measured.

@@ -7,7 +7,7 @@ says "seen". The README's known issues have those with a test.
 |---|---|---|
 | 2 | Recovery | Actions fail while a store's repair waits |
 | 3 | Recovery | Seen: after gaps and overrides, two stores had one version with a different `read_position`. One kept that of the lost log, which the authority had lowered. No value differed. Seed 5600000142 with `--kinds restore-cycle,archive-gap,service,leaves,device-restore,combined-loss,override,scopes,erasure,removal` |
-| 3 | Limits | Seen: four kinds of request take 12 to 18 times the CPU time at [ten times the size](../request-scaling.md) |
+| 3 | Limits | Seen: a large transaction takes a daemon 13 to 16 times the instructions at [ten times the size](../request-scaling.md#instruction-counts), and a node more once it is indexed |
 | 3 | Restore | Seen: `restore --stalled-shards` [takes 101 s](../bugs/shard-restore-recreates-groups-serially.md) for 1,000 shards |
 | 3 | Speed | Seen: the first wave of `storm-overload` has a reconnect p99 of 1.1 to 1.3 s, against 0.74 s in one run of 0.4.0. It is not traced |
 

@@ -1,7 +1,7 @@
 import { existsSync } from "node:fs";
 import { readFile } from "node:fs/promises";
 import { uptime } from "node:os";
-import { resolve } from "node:path";
+import { dirname, resolve } from "node:path";
 
 import { loadAddon } from "./addon.js";
 import { DeviceClient } from "./device-client.js";
@@ -44,6 +44,12 @@ function isProcessRunning(pid: number): boolean {
   } catch (error) {
     return (error as NodeJS.ErrnoException).code === "EPERM";
   }
+}
+
+/** Returns the directory of `lockPath` if this process sees a store there. It outlasts the daemon and the lock file. */
+function findStoreDirectory(lockPath: string): string | undefined {
+  const directory = dirname(lockPath);
+  return existsSync(resolve(directory, "store.sqlite")) ? directory : undefined;
 }
 
 /** A device that `homestate serve` runs. Several processes may share it, and each client is a writer of its own. */
@@ -113,7 +119,7 @@ export class DaemonClient extends DeviceClient {
     }
     return {
       effects: parseEffects(),
-      getDirectory: () => this.#directory,
+      getDirectory: (lockPath) => this.#directory ?? findStoreDirectory(lockPath),
       getUptimeMs: () => uptime() * 1000 + offsetMs,
       reopen: () =>
         this.openEffectStream(filter).catch((error: unknown) =>

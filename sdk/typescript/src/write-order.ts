@@ -7,6 +7,8 @@ const MAX_POLL_INTERVAL_MS = 500;
 /** The fields that name written keys, in the parameters of an operation and in their parts. They are not validated yet. */
 interface Writer {
   request_id?: string;
+  depends_on?: string[];
+  scope?: string | null;
   key?: string;
   prefix?: string;
   writes?: Writer[];
@@ -36,43 +38,58 @@ function listKeys(name: string, parameters: Writer): string[] {
   return writes.map((write) => String(write?.key));
 }
 
+/** Returns null for the default scope, and undefined for a report or an import, whose parameters do not name one. */
+function getScope(name: string, parameters: Writer): string | null | undefined {
+  if (name === "action/report" || name === "import") return undefined;
+  return (listActions(name, parameters)[0] ?? parameters).scope ?? null;
+}
+
 export class WriteQueue {
   readonly #getActionStatus: (requestId: string) => Promise<unknown>;
   /** Of the last unfinished write of each key. */
   readonly #lastWrites = new Map<string, SaveWaiter>();
-  /** The unfinished erasures and imports, each with the prefix of the keys that it may change. */
-  readonly #prefixWrites = new Map<SaveWaiter, string>();
+  /** The unfinished erasures and imports, each with the prefix and the scope of the keys that it may change. */
+  readonly #prefixWrites = new Map<SaveWaiter, { prefix: string; scope: string | null | undefined }>();
+  /** Of the last unfinished submission of each request id. */
+  readonly #submissions = new Map<string, SaveWaiter>();
 
   constructor(getActionStatus: (requestId: string) => Promise<unknown>) {
     this.#getActionStatus = getActionStatus;
   }
 
-  /** Calls `execute`, for a write only after the earlier writes of its keys. */
+  /** Calls `execute`, for a write only after the earlier writes of its keys, and for an action after its dependencies. */
   run(name: string, parameters: Writer, execute: (parameters: object) => Promise<unknown>): Promise<unknown> {
     const keys = listKeys(name, parameters);
     const prefix = name === "erase" || name === "import" ? String(parameters.prefix ?? "") : undefined;
-    if (keys.length === 0 && prefix === undefined) return execute(parameters);
-    const earlierWrites = this.#findEarlierWrites(keys, prefix);
+    const [actions, scope] = [listActions(name, parameters), getScope(name, parameters)];
+    if (keys.length === 0 && actions.length === 0 && prefix === undefined) return execute(parameters);
+    const requestIds = actions.map((action) => String(action?.request_id));
+    const dependencies = actions.flatMap((action) => toArray(action?.depends_on));
+    const earlierWrites = this.#findEarlierWrites(keys, prefix, scope);
+    earlierWrites.push(...dependencies.flatMap((id) => this.#submissions.get(id) ?? []));
     const queued = earlierWrites.length > 0 && copyJson(parameters);
     const started = Promise.all(earlierWrites.map((waitForSave) => waitForSave()));
     const result = queued ? started.then(() => execute(queued)) : execute(parameters);
     const removeWaiter = () => {
       keys.forEach((key) => this.#lastWrites.get(key) === waitForSave && this.#lastWrites.delete(key));
+      requestIds.forEach((id) => this.#submissions.get(id) === waitForSave && this.#submissions.delete(id));
       this.#prefixWrites.delete(waitForSave);
     };
-    const [ended, requestId] = [result.then(removeWaiter, removeWaiter), listActions(name, parameters)[0]?.request_id];
+    const [ended, requestId] = [result.then(removeWaiter, removeWaiter), actions[0]?.request_id];
     let saved: Promise<unknown> | undefined;
     const waitForSave = () => (saved ??= requestId ? started.then(() => this.#waitForAction(requestId, ended)) : ended);
     keys.forEach((key) => this.#lastWrites.set(key, waitForSave));
-    if (prefix !== undefined) this.#prefixWrites.set(waitForSave, prefix);
+    requestIds.forEach((id) => this.#submissions.set(id, waitForSave));
+    if (prefix !== undefined) this.#prefixWrites.set(waitForSave, { prefix, scope });
     return result;
   }
 
-  #findEarlierWrites(keys: string[], prefix: string | undefined): SaveWaiter[] {
+  #findEarlierWrites(keys: string[], prefix: string | undefined, scope: string | null | undefined): SaveWaiter[] {
     const waiters = keys.flatMap((key) => this.#lastWrites.get(key) ?? []);
     if (prefix !== undefined) this.#lastWrites.forEach((waiter, key) => key.startsWith(prefix) && waiters.push(waiter));
-    this.#prefixWrites.forEach((earlierPrefix, waiter) => {
-      if (prefix !== undefined || keys.some((key) => key.startsWith(earlierPrefix))) waiters.push(waiter);
+    this.#prefixWrites.forEach((earlier, waiter) => {
+      if (scope !== undefined && earlier.scope !== undefined && scope !== earlier.scope) return;
+      if (prefix !== undefined || keys.some((key) => key.startsWith(earlier.prefix))) waiters.push(waiter);
     });
     return waiters;
   }

@@ -1,10 +1,12 @@
 import assert from "node:assert/strict";
 import { type ChildProcess, spawn } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { existsSync, mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { createRequire } from "node:module";
+import { tmpdir } from "node:os";
 import { join } from "node:path";
+import { json } from "node:stream/consumers";
 import { after, before, describe, test, type TestContext } from "node:test";
 import { setTimeout } from "node:timers/promises";
 
@@ -521,4 +523,72 @@ test("an import supersedes another writer's version only with overwrite", async 
   assert.equal(getText(await laptop.get("seat")), "aisle");
   await laptop.importFile(path, { overwrite: true });
   assert.equal(getText(await laptop.get("seat")), "window");
+});
+
+for (const hasStore of [true, false]) {
+  test(`a client with only a url starts an effect whose lock is gone only without the store, hasStore: ${hasStore}`, async (context) => {
+    const directory = mkdtempSync(join(tmpdir(), "homestate-"));
+    context.after(() => rmSync(directory, { recursive: true }));
+    if (hasStore) writeFileSync(join(directory, "store.sqlite"), "");
+    const lock_path = join(directory, "handler-revoked");
+    const effect = { effect_id: "1", action: { request_id: "pay" }, deadline_uptime_ms: null, lock_path };
+    let [outcome, startCount, streamCount] = ["", 0, 0];
+    const server = createServer(async (request, response) => {
+      if (request.method === "GET") {
+        response.writeHead(200, { "content-type": "text/event-stream" });
+        return response.end(streamCount++ === 0 ? `event: effect\ndata: ${JSON.stringify(effect)}\n\n` : "");
+      }
+      const body = (await json(request)) as { outcome?: string };
+      outcome = body.outcome ?? outcome;
+      return response.end("{}");
+    }).listen(0, "127.0.0.1");
+    context.after(() => server.close());
+    await once(server, "listening");
+    const url = `http://127.0.0.1:${(server.address() as { port: number }).port}`;
+    const worker = await new DaemonClient({ url, token: "token" }).startEffectHandler(() => startCount++);
+    await waitUntil(() => outcome !== "");
+    await worker.stop();
+    assert.deepEqual([outcome, startCount], hasStore ? ["not_run", 0] : ["succeeded", 1]);
+  });
+}
+
+/** Returns a client whose requests get no answer until `release`, and the operations that it has sent. */
+function suspendRequests(context: TestContext) {
+  const sent: string[] = [];
+  let release = () => {};
+  const released = new Promise<void>((resolve) => (release = resolve));
+  context.mock.method(globalThis, "fetch", async (url: string, request: RequestInit) => {
+    const { key, action } = JSON.parse(String(request.body));
+    const name = url.split("/v1/")[1]!;
+    if (name !== "action/status") sent.push(key ?? action?.request_id ?? name);
+    await released;
+    return new Response("{}");
+  });
+  return { client: new DaemonClient({ url: "http://127.0.0.1:1", token: "token" }), sent, release };
+}
+
+test("the write queue sends an action after its queued dependency", async (context) => {
+  const { client, sent, release } = suspendRequests(context);
+  const calls = [
+    client.call("put", { key: "trip", value: "planned" }),
+    client.call("action/submit", {
+      action: { request_id: "book", kind: "book", writes: [{ key: "trip", value: "booked" }] },
+    }),
+    client.call("action/submit", { action: { request_id: "notify", kind: "notify", depends_on: ["book"] } }),
+  ];
+  release();
+  await Promise.all(calls);
+  assert.deepEqual(sent, ["trip", "book", "notify"]);
+});
+
+test("the write queue delays only the writes of an erasure's scope", async (context) => {
+  const { client, sent, release } = suspendRequests(context);
+  const calls = [
+    client.call("erase", { scope: "gifts", prefix: "", wait: true }),
+    client.call("put", { scope: "gifts", key: "present", value: "book" }),
+    client.call("put", { key: "rule", value: "never" }),
+  ];
+  release();
+  await Promise.all(calls);
+  assert.deepEqual(sent, ["erase", "rule", "present"]);
 });

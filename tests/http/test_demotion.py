@@ -52,3 +52,17 @@ def test_an_older_token_has_a_members_rights_after_a_demotion(home: Household) -
         home.join_device(token, name)
     devices = home.call(later, "device/list")["devices"]
     assert {device["name"]: device["role"] for device in devices} == {"tablet": "member", "phone": "owner"}
+
+
+def test_a_demotion_is_recorded_after_a_promotion_without_a_write(home: Household) -> None:
+    first, older, demoting, later = (
+        home.sign_token(member="jonas", role=role, iat=int(time.time()) - age_s)
+        for role, age_s in [("member", 40), ("owner", 30), ("member", 20), ("owner", 10)]
+    )
+    for token in (first, older, older, demoting):
+        home.call(token, "get", key="seat")
+    home.call(older, "erase", 403, prefix="")
+    for token, name in [(older, "tablet"), (later, "phone")]:
+        home.join_device(token, name)
+    devices = home.call(later, "device/list")["devices"]
+    assert {device["name"]: device["role"] for device in devices} == {"tablet": "member", "phone": "owner"}

@@ -30,6 +30,9 @@ pub struct TokenTimes {
 impl system::SystemValue for TokenTimes {}
 
 impl TokenTimes {
+    /// Precedes every token. As a recorded demotion it limits none, and makes each later token without the role `owner` a demotion.
+    pub const EARLIEST: Self = Self { issued_at_ms: None, expires_at_ms: i64::MIN };
+
     /// Compares the expiries unless both tokens have an `iat`.
     fn is_later_than(&self, other: &Self) -> bool {
         match self.issued_at_ms.zip(other.issued_at_ms) {
@@ -50,7 +53,8 @@ fn build_demotion_key(device: DeviceId) -> String {
     format!("{}{device}", SystemKey::Demotion.get_prefix())
 }
 
-/// Returns the times of the latest token without the role `owner`, if the signed-in member `device` has ever lost that role.
+/// Returns the times of the latest token without the role `owner`, if the signed-in member `device` has ever lost that role, or has
+/// read with it before a recorded promotion.
 fn read_demotion(view: &mut dyn ItemView, device: DeviceId) -> Result<Option<TokenTimes>> {
     system::read_value(view, &build_demotion_key(device), TokenTimes::merge)
 }
@@ -61,6 +65,11 @@ pub fn find_token_role(view: &mut dyn ItemView, principal: &Principal, times: To
     let Some(record) = record.filter(|_| principal.role == Role::Owner) else { return Ok(principal.role) };
     let is_outdated = read_demotion(view, principal.device)?.is_some_and(|demotion| !times.is_later_than(&demotion));
     Ok(if is_outdated { record.role } else { principal.role })
+}
+
+/// Reports whether [`is_token_unrecorded`] would notice that a member who has `record` loses the role `owner`.
+pub fn is_demotion_detectable(view: &mut dyn ItemView, record: &DeviceRecord) -> Result<bool> {
+    Ok(record.role == Role::Owner || read_demotion(view, record.device)?.is_some())
 }
 
 /// Reports whether [`record_token`] would change anything for a member who has `record`.

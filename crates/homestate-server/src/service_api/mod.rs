@@ -26,7 +26,8 @@ use homestate_api::{
 use homestate_core::{
     Principal, Role, SignIn, contract,
     membership::sign_in::{
-        TokenTimes, check_issue_time, check_principal, find_token_role, is_token_unrecorded, resolve_principal,
+        TokenTimes, check_issue_time, check_principal, find_token_role, is_demotion_detectable, is_token_unrecorded,
+        resolve_principal,
     },
     request,
 };
@@ -89,20 +90,24 @@ async fn sign_in_member(
         let mut principal = resolve_principal(log, &member, role)?;
         principal.role = find_token_role(log, &principal, times)?;
         check_issue_time(log, &principal, times.issued_at_ms)?;
+        let mut sender = principal.clone();
         let request = match check_principal(log, &principal)? {
             // Any request to the authority records the member. One who only reads must be known too, to be removable.
             None => Some(request::Request::Contract(contract::Request::ListApprovals { after: None })),
-            // A read records a demotion, for the member's held actions, but no promotion.
-            Some(_) if role == Role::Owner && !is_write => None,
+            // A read records a demotion, for the member's held actions, but no promotion. A demotion may follow that too.
+            Some(record) if role == Role::Owner && !is_write => {
+                sender.role = record.role;
+                (!is_demotion_detectable(log, &record)?).then_some(request::Request::RecordToken(TokenTimes::EARLIEST))
+            }
             Some(record) => {
                 is_token_unrecorded(log, &record, role, times)?.then_some(request::Request::RecordToken(times))
             }
         };
-        Ok((request, principal))
+        Ok((request, sender, principal))
     });
-    let (request, principal) = resolve.await?;
+    let (request, sender, principal) = resolve.await?;
     if let Some(request) = request {
-        node.submit_at_leader(household, principal.clone(), request).await?;
+        node.submit_at_leader(household, sender, request).await?;
     }
     Ok(SignIn { principal, scopes })
 }

@@ -401,6 +401,11 @@ fn a_binding_overwrites_no_unread_value_of_a_command_or_a_named_caller_of_its_de
     let library = Library::open(&fixture, &laptop);
     let keys = ["command", "caller", "action", "own"];
     assert_eq!(keys.map(|key| put_value(&library, key, false)), [false, false, false, true]);
+    // The handle then has evicted reads.
+    for index in 0..=homestate::Options::default().max_remembered_reads {
+        library.device.get(&format!("other/{index}")).unwrap();
+    }
+    assert_eq!(keys.map(|key| put_value(&library, key, false)), [false, false, false, true]);
     assert_eq!(keys.map(|key| put_value(&library, key, true)), [true; 4]);
     assert!(keys.iter().all(|key| !library.device.get(key).unwrap().item.is_conflict()));
 }

@@ -62,13 +62,7 @@ impl StoreTransaction<'_> {
                     Some(basis) => basis,
                     None if self.overwrites_unread(item) => {
                         let groups = self.get_caller().reads.lock().find_begun_listings(&item.key);
-                        let mut basis = self.restrict_basis(item, overwrite, groups)?;
-                        for live in item.versions.iter().filter(|_| is_binding && !item.is_absent()) {
-                            if self.is_named_write(&item.key, live.version)? {
-                                basis.supersedes.retain(|version| *version != live.version);
-                            }
-                        }
-                        basis
+                        self.restrict_basis(item, overwrite, groups)?
                     }
                     None => CausalContext { supersedes: self.list_own_versions(item, &[])?, ..overwrite },
                 }
@@ -78,6 +72,13 @@ impl StoreTransaction<'_> {
             let versions = self.get_item(&item.key)?.versions;
             let is_foreign = |version| versions.iter().any(|live| live.version == version && live.device != device);
             basis.supersedes.retain(|version| !is_foreign(*version));
+            // An evicted read proves nothing about this key.
+            let is_unread = self.get_caller().reads.lock().find_reads(&item.key).into_iter().flatten().next().is_none();
+            for live in item.versions.iter().filter(|_| is_unread) {
+                if self.is_named_write(&item.key, live.version)? {
+                    basis.supersedes.retain(|version| *version != live.version);
+                }
+            }
         }
         let history = match identity {
             Identity::Anonymous => CallerHistory::None,

@@ -11,7 +11,7 @@ name meant that action.
 The status takes its request id from the caller. A report cannot have writes or a result, which the deletion has removed.
 
 A refund id of a private scope needs the lost key, so later ones are hashed. One from before the deletion is then not recognized, and the gate refuses
-a refund of the same amount instead of applying it twice.
+a [further refund](refund-repeats-after-scope-deletion.md) instead of applying it twice.
 
 **Siblings.** Status, wait, cancel, report and refund, on a device and in the service API. Audits and listings still omit such actions.
 

@@ -12,4 +12,5 @@
 
 **Test.** `unapproved_spend_withholds_money_only_from_its_submitter` failed without the fix.
 
-**Cost.** An approved spend may need a recall, and is `over_budget` if the devices that hold the money are offline.
+**Cost.** An approved spend may need a recall, and is `over_budget` if the devices that hold the money are offline. That is the open bug
+`approved-spend-is-granted-away`. Undoing this fix is worse: any request would again stop every top-up for as long as nobody answers it.

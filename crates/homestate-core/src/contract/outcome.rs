@@ -217,7 +217,7 @@ pub(super) fn refund_action(
 ) -> Result<()> {
     validate_stored_name("refund_id", &refund_id)?;
     check_settlement_permission(context.principal, id)?;
-    crate::scope::check_refund_id(&record, &refund_id, amount)?;
+    crate::scope::check_refund_id(&record, &refund_id)?;
     let record = apply_transition(context.transaction, id, record, Transition::Refund { refund_id, amount })?;
     skip_stopped_effect(context, id, record).map(drop)
 }

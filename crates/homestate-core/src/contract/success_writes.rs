@@ -184,7 +184,12 @@ pub fn apply_success_writes(
         Some(submission) => SuccessWrites::from_submission(transaction, submission)?,
         None => SuccessWrites::load(transaction, id)?,
     };
-    writes.map_or(Ok(()), |writes| writes.apply(transaction, id, record))
+    let Some(writes) = writes else { return Ok(()) };
+    // Offline, the entries of settled actions would otherwise hide those of pending ones.
+    if record.get_commit().and_then(|commit| commit.outcome).is_some_and(|outcome| outcome != Outcome::Unknown) {
+        index::delete_entries(transaction, &writes.list_index_keys(id))?;
+    }
+    writes.apply(transaction, id, record)
 }
 
 /// Applies the `writes_on_success` of `id` ahead of the `later` writes of the report that gives it `record`, if they share a key.

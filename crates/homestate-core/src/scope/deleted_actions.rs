@@ -103,18 +103,18 @@ impl Scopes {
     }
 }
 
-/// Fails if the refund `stored_id` may repeat one from before the deletion of its private scope, whose id only the key shows.
-pub(crate) fn check_refund_id(record: &ActionRecord, stored_id: &str, amount: u64) -> Result<()> {
+/// Fails if `record` has a refund that cannot be compared with `stored_id`. A caller that has a private scope's key encrypts
+/// the id, and one that knows of the scope's deletion hashes it.
+pub(crate) fn check_refund_id(record: &ActionRecord, stored_id: &str) -> Result<()> {
     let is_hashed = |stored: &str| {
         ScopeId::split_name(stored).is_some_and(|(id, rest)| id.is_private() && rest.starts_with(HASH_MARKER))
     };
-    let mut refunds =
-        record.get_commit().and_then(|commit| commit.charge.as_ref()).into_iter().flat_map(|charge| &charge.refunds);
-    if is_hashed(stored_id) && refunds.any(|(known, known_amount)| *known_amount == amount && !is_hashed(known)) {
-        return Err(Error::InvalidInput(format!(
-            "the action was refunded {amount} before the deletion of its private scope, possibly with this refund_id; \
-             pass a further refund as two other amounts"
-        )));
+    let charge = record.get_commit().and_then(|commit| commit.charge.as_ref());
+    if charge.is_some_and(|charge| charge.refunds.keys().any(|known| is_hashed(known) != is_hashed(stored_id))) {
+        return Err(Error::InvalidInput(
+            "the action's private scope is deleted, so refund_id cannot be compared with that of an earlier refund"
+                .into(),
+        ));
     }
     Ok(())
 }

@@ -227,8 +227,34 @@ fn refund_in_a_deleted_scope_applies_once_even_if_it_preceded_the_deletion() {
         };
         refund(&mut world, "first", 10).unwrap();
         create_scope(&mut world, members);
-        assert_eq!(refund(&mut world, "first", 10).is_err(), members == PRIVATE_AUDIENCE);
-        (0..2).for_each(|_| drop(refund(&mut world, "second", 5).unwrap()));
-        assert_eq!(world.get_budget().spent, 15);
+        let is_private = members == PRIVATE_AUDIENCE;
+        assert_eq!(refund(&mut world, "first", 10).is_err(), is_private);
+        assert!(refund(&mut world, "first", 11).is_err());
+        (0..2).for_each(|_| assert_eq!(refund(&mut world, "second", 5).is_err(), is_private));
+        assert_eq!(world.get_budget().spent, if is_private { 20 } else { 15 });
+    }
+}
+
+#[test]
+fn refund_applies_once_if_only_one_of_two_callers_knows_of_the_scopes_deletion() {
+    for (members, is_stale_first) in
+        [PRIVATE_AUDIENCE, &["cloud"]].into_iter().flat_map(|members| [(members, false), (members, true)])
+    {
+        let mut world = World::create_with_shares([0; 3]);
+        create_scope(&mut world, members);
+        submit_as_service(&mut world, Action { scope: Some("gifts".into()), ..build_booking("scarf", 30) }).unwrap();
+        let stale = scope::Scopes::load(&mut world.log).unwrap();
+        let request_id = stale.resolve_recorded_id(&mut world.log, "scarf", DeviceId::CLOUD).unwrap();
+        create_scope(&mut world, members);
+        let current = scope::Scopes::load(&mut world.log).unwrap();
+        let [first, second] = if is_stale_first { [stale, current] } else { [current, stale] };
+        let mut refund = |scopes: &scope::Scopes, refund_id: &str| {
+            let refund_id = scopes.encode_refund_id(&request_id, refund_id).unwrap();
+            world.send_request(contract::Request::Refund { request_id: request_id.clone(), refund_id, amount: 10 })
+        };
+        refund(&first, "return").unwrap();
+        assert_eq!(refund(&second, "return").is_err(), members == PRIVATE_AUDIENCE);
+        (0..2).for_each(|_| drop(refund(&first, "further").unwrap()));
+        assert_eq!(world.get_budget().spent, 10);
     }
 }

@@ -478,3 +478,25 @@ fn successive_success_writes_do_not_conflict_beside_many_failed_or_unreported_ac
         assert_eq!(index_items.len(), if is_reported { 0 } else { 70 });
     }
 }
+
+#[test]
+fn successive_success_writes_do_not_conflict_after_many_outcomes_of_an_offline_device() {
+    for outcome in [Outcome::Failed, Outcome::Succeeded] {
+        let mut world = World::create();
+        let submit = |world: &mut World, request_id: &str| {
+            let writes_on_success = build_writes("lamp", request_id);
+            assert_committed(&world.submit(LAPTOP, Action { writes_on_success, ..Action::new(request_id, "timer") }));
+        };
+        for request_id in (0..70).map(|index| format!("lamp-{index:03}")) {
+            submit(&mut world, &request_id);
+            world.get_store(LAPTOP).report_outcome(&request_id, outcome.into()).unwrap();
+        }
+        ["lamp-100", "lamp-101"].into_iter().for_each(|request_id| submit(&mut world, request_id));
+        for request_id in ["lamp-100", "lamp-101"] {
+            world.get_store(LAPTOP).report_outcome(request_id, Outcome::Succeeded.into()).unwrap();
+        }
+        world.sync_all();
+        assert_eq!(get_values(&world, PHONE, "lamp"), ["lamp-101"], "{outcome:?}");
+        assert_eq!(world.log.list_items("\0success-index/", None, 1).unwrap(), []);
+    }
+}

@@ -29,7 +29,8 @@ struct LateWrite {
 #[derive(Default)]
 pub struct LateWrites {
     synced_positions: BTreeMap<DeviceId, Position>,
-    /// Those of their devices that have had several stores. A single store's writes contest none of its own commits.
+    /// Those of their devices that have had several stores. A single store's write is late only as that of a report or an old
+    /// read. It contests none of that store's commits, and no commit whose audit lacks a read of its key.
     copied_devices: BTreeSet<DeviceId>,
     /// Of each device's late writes.
     oldest_reads: BTreeMap<DeviceId, Position>,
@@ -89,12 +90,15 @@ impl LateWrites {
             let is_concurrent = |device: DeviceId, read_position: Position| {
                 read_position < commit_position && (device != id.device || self.copied_devices.contains(&device))
             };
-            if !self.oldest_reads.iter().any(|(device, read_position)| is_concurrent(*device, *read_position)) {
+            let concurrent = self.oldest_reads.iter().filter(|(device, position)| is_concurrent(**device, **position));
+            let devices = Vec::from_iter(concurrent.map(|(device, _)| device));
+            if devices.is_empty() {
                 return Ok(());
             }
             let writes = self.find_contesting_writes(&content, is_concurrent);
             let is_proven = is_gated && writes.0.iter().any(|(_, device, _)| *device != id.device);
-            if !writes.0.is_empty() || content.read_count > content.reads.len() {
+            let is_copy_concurrent = devices.iter().any(|device| self.copied_devices.contains(device));
+            if !writes.0.is_empty() || (is_copy_concurrent && content.read_count > content.reads.len()) {
                 let cause = if is_proven { ContestedCause::Write } else { ContestedCause::Unverifiable };
                 contested.insert(record_position, (id, cause, writes));
             }

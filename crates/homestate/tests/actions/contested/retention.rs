@@ -271,3 +271,33 @@ fn write_of_an_action_that_waits_for_weeks_contests_no_commit_of_its_own_store()
     world.get_store(LAPTOP).report_outcome("book", Outcome::Succeeded.into()).unwrap();
     assert_eq!(list_causes(&mut world, ["trip"]), [None]);
 }
+
+#[test]
+fn late_report_of_a_single_store_contests_no_commit_whose_audit_omits_reads() {
+    let mut world = World::create();
+    let writes_on_success = crate::sequences::build_writes("parcel", "delivered");
+    world.submit_and_sync(PHONE, Action { writes_on_success, ..Action::new("order", "book") });
+    world.sync_all();
+    let reads = (0..200).map(|index| world.get_store(LAPTOP).get(&format!("{index}/unrelated")).unwrap().token);
+    let action = Action { reads: reads.collect(), ..Action::new("trip", "book") };
+    assert_committed(&world.submit_and_sync(LAPTOP, action));
+    pass_days(&mut world, 12, &[LAPTOP, PHONE, WATCH]);
+    world.get_store(PHONE).report_outcome("order", Outcome::Succeeded.into()).unwrap();
+    world.sync(PHONE);
+    assert_eq!(list_causes(&mut world, ["trip"]), [None]);
+}
+
+/// Known issue, rank 2: The first upload of a copied store, after over 7 days, sets no `contested` for a read beyond an audit's 1 KiB.
+#[test]
+#[should_panic(expected = "the commit is not contested")]
+fn known_issue_first_upload_of_a_copy_misses_a_read_that_the_audit_omits() {
+    let mut world = World::create();
+    let copy = world.copy_device(PHONE);
+    world.get_store(copy).put("rule/flights", "no red-eye").unwrap();
+    let keys = (0..200).map(|index| format!("{index}/unrelated")).chain(["rule/flights".into()]);
+    let reads = keys.map(|key| world.get_store(LAPTOP).get(&key).unwrap().token).collect();
+    assert_committed(&world.submit_and_sync(LAPTOP, Action { reads, ..Action::new("trip", "book") }));
+    pass_days(&mut world, 12, &[LAPTOP, PHONE, WATCH]);
+    (0..2).for_each(|_| world.sync(copy));
+    assert_eq!(list_causes(&mut world, ["trip"]), [Some(ContestedCause::Unverifiable)], "the commit is not contested");
+}

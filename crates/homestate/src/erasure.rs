@@ -51,9 +51,10 @@ impl Device {
             None => Request::Erase { id, prefix: prefix.clone() },
         };
         self.run_erasure(request).await.map_err(|error| self.decode_error(error))?;
-        self.find_erasure_token(&prefix)?
-            .iter()
-            .for_each(|token| caller.unwrap_or(self.get_caller()).record_page(token, [None, None]));
+        // The erasure has run, so the call succeeds although a store under repair has no token.
+        if let Ok(Some(token)) = self.find_erasure_token(&prefix) {
+            caller.unwrap_or(self.get_caller()).record_page(&token, [None, None]);
+        }
         Ok(())
     }
 

@@ -89,6 +89,8 @@ mod tests {
         let path = HandlerLock::create_file(directory, "pay").unwrap();
         let lock = HandlerLock::acquire_existing(directory, "pay").unwrap();
         assert!(!HandlerLock::revoke(directory, "pay") && path.exists());
+        // Another test's child process has a copy of the descriptor until its `exec`.
+        #[cfg(unix)]
         lock.get_file().unlock().unwrap();
         drop(lock);
         assert!(HandlerLock::revoke(directory, "pay"));

@@ -20,6 +20,7 @@ use super::{
     caller::{authorship, command_reads},
     database, history,
     integrity::completion::clear_lost_keys,
+    kept_writes::list_returned_scopes,
     levels, pending,
     replica::rewrite_keyed_index,
 };
@@ -47,19 +48,21 @@ impl Store {
     /// Applies the erasures that have arrived since the last call, and returns whether there were any. Returns `None`
     /// while the log is incomplete.
     pub(crate) fn apply_erasures(&self) -> Result<Option<bool>> {
-        let mut is_complete = false;
+        let (mut is_complete, mut returned_scopes) = (false, Vec::new());
         let found = self.read(|transaction| {
             let state = &transaction.state;
             is_complete = !state.is_repairing && !state.is_reuploading && state.staged.is_none();
             if !is_complete {
                 return Ok(None);
             }
+            returned_scopes = list_returned_scopes(transaction)?;
             let versions = read_horizon_versions(transaction)?;
             if versions.is_empty() || transaction.read_document(APPLIED_DOCUMENT)?.as_ref() == Some(&versions) {
                 return Ok(None);
             }
             Ok(Some((versions, Erasures::load_after(transaction, 0)?)))
         })?;
+        self.discard_returned_writes(&returned_scopes)?;
         let Some((versions, erasures)) = found else { return Ok(is_complete.then_some(false)) };
         // Suspended actions must not stop the sync. The next erasure clears their records.
         if let Err(error) = self.clear_erased_reads(&erasures) {

@@ -8,7 +8,7 @@ use homestate_core::{
     item::{Item, LiveVersion},
     knowledge::VersionVector,
     log::ActorEntry,
-    scope::{DecodedItem, Scope, ScopeRecord},
+    scope::{DecodedItem, Scope, ScopeId, ScopeRecord, get_scope},
     token::ReadToken,
     view::ItemView,
 };
@@ -21,6 +21,8 @@ use crate::{Result, scopes::keys::read_key};
 const SUMMARY_PREFIX: &str = "erasure/kept/";
 /// Followed by the scope's id and the index of a page.
 const PAGE_PREFIX: &str = "erasure/kept-lines/";
+/// Followed by the id of a scope that a restore has lost, which is also the value.
+const LOST_PREFIX: &str = "erasure/kept-lost/";
 pub(super) const PAGE_ITEM_COUNT: usize = 1000;
 
 /// This device's writes to a deleted scope that the scope never had.
@@ -72,8 +74,33 @@ impl<'r> KeptWriter<'r> {
             return Ok(());
         }
         let summary = KeptWrites { scope: self.record.name.clone(), write_count: self.write_count };
+        transaction.delete_document(&format!("{LOST_PREFIX}{}", self.record.id))?;
         transaction.write_document(&format!("{SUMMARY_PREFIX}{}", self.record.id), &summary)
     }
+
+    /// As [`Self::write_summary`], for writes that the log has too. See [`Store::discard_returned_writes`].
+    pub fn write_lost_summary(self, transaction: &StoreTransaction<'_>) -> Result<()> {
+        let (id, is_empty) = (self.record.id, self.write_count == 0);
+        self.write_summary(transaction)?;
+        if is_empty { Ok(()) } else { transaction.write_document(&format!("{LOST_PREFIX}{id}"), &id) }
+    }
+}
+
+fn delete_kept_writes(transaction: &StoreTransaction<'_>, id: impl std::fmt::Display) -> Result<()> {
+    delete_documents(transaction, &format!("{PAGE_PREFIX}{id}/"))?;
+    transaction.delete_document(&format!("{LOST_PREFIX}{id}"))?;
+    transaction.delete_document(&format!("{SUMMARY_PREFIX}{id}"))
+}
+
+/// Lists the lost scopes with kept writes whose record or deletion the log has again.
+pub(super) fn list_returned_scopes(transaction: &mut StoreTransaction<'_>) -> Result<Vec<ScopeId>> {
+    let mut ids = Vec::new();
+    for (_, id) in transaction.list_documents::<ScopeId>(LOST_PREFIX)? {
+        if get_scope(transaction, id)?.is_some() || DeletedScope::load(transaction, id)?.is_some() {
+            ids.push(id);
+        }
+    }
+    Ok(ids)
 }
 
 /// Call it when a catch-up with `actors` has become visible, and has yet to drop the writes that it omits.
@@ -181,8 +208,15 @@ impl Store {
     pub fn discard_kept_writes(&self, scope: &str) -> Result<()> {
         self.clear_files(|transaction| {
             let id = find_scope_id(transaction, scope)?;
-            delete_documents(transaction, &format!("{PAGE_PREFIX}{id}/"))?;
-            transaction.delete_document(&format!("{SUMMARY_PREFIX}{id}"))
+            delete_kept_writes(transaction, id)
         })
+    }
+
+    /// Removes the copies that were kept for the result of [`list_returned_scopes`], which no erasure would reach.
+    pub(super) fn discard_returned_writes(&self, ids: &[ScopeId]) -> Result<()> {
+        if ids.is_empty() {
+            return Ok(());
+        }
+        self.clear_files(|transaction| ids.iter().try_for_each(|id| delete_kept_writes(transaction, id)))
     }
 }

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use homestate_core::{
     DeviceId, Position, Version,
+    batch::Operation,
     erasure::{self, ErasedWrites, Erasures, LoggedErasure},
     item::{Item, LiveVersion},
     restore::get_copy_version,
@@ -14,7 +15,10 @@ use homestate_core::{
 };
 
 use super::{completion::update_document, former_log};
-use crate::{Result, Store, StoreTransaction, store::index::IndexRow};
+use crate::{
+    Result, Store, StoreTransaction,
+    store::{index::IndexRow, pending},
+};
 
 /// Has the [`Records`], because another rebuild or a restore may discard the download.
 const RECORDS_DOCUMENT: &str = "repair/log/erasures";
@@ -86,7 +90,7 @@ impl LaterErasures {
 }
 
 impl Store {
-    /// Removes the erased writes of the former log and of the download from the files, while the repair waits. The former
+    /// Removes the erased writes of the former log, of the salvaged rows and of the download from the files, while the repair waits. The former
     /// index still names them, so they count as damaged.
     pub(super) fn clear_erased_writes(&self) -> Result<()> {
         let Some(shared_position) = self.read(|transaction| transaction.read_document(UNCLEARED_DOCUMENT))? else {
@@ -100,6 +104,14 @@ impl Store {
                 position <= shared_position
                     && !is_system_key(header.key)
                     && erasures.contains(header.key, header.version, Some(position))
+            })?;
+            pending::scan_salvaged(transaction.connection, |row| {
+                let header = row.decode_header()?;
+                let is_user_put = header.operation == Operation::Put && !is_system_key(header.key);
+                if is_user_put && erasures.contains(header.key, header.version, None) {
+                    row.retire_salvaged(transaction.connection)?;
+                }
+                Ok(())
             })?;
             transaction.delete_document(UNCLEARED_DOCUMENT)
         })

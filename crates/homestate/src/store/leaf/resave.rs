@@ -261,7 +261,7 @@ impl FormerWrites {
             }
             let items = Vec::from_iter(items.into_iter().map(|(key, versions)| Item::new(key, versions)));
             items.chunks(PAGE_ITEM_COUNT).try_for_each(|page| writer.write_page(transaction, page.to_vec()))?;
-            writer.write_summary(transaction)?;
+            writer.write_lost_summary(transaction)?;
         }
         Ok(())
     }

@@ -5,7 +5,10 @@
 
 use std::borrow::Cow;
 
-use homestate_core::{ActorId, Version, batch::WriteHeader};
+use homestate_core::{
+    ActorId, Version,
+    batch::{Operation, WriteHeader},
+};
 use rusqlite::{
     Connection, OptionalExtension, Statement,
     types::ValueRef::{self, Blob, Integer},
@@ -56,6 +59,12 @@ impl<'a> PendingRow<'a> {
     pub fn replace_salvaged_header(&self, connection: &Connection, header: &WriteHeader<'_>) -> Result<()> {
         let (header, value) = (super::encode_header(header)?.into(), Cow::Borrowed(&*self.value));
         PendingRow { header, value, ..*self }.insert_salvaged(connection)
+    }
+
+    /// Drops the value. The write keeps its sequence, and what it supersedes.
+    pub fn retire_salvaged(&self, connection: &Connection) -> Result<()> {
+        let header = super::encode_header(&WriteHeader { operation: Operation::Retire, ..self.decode_header()? })?;
+        PendingRow { header: header.into(), value: Cow::Borrowed(&[]), ..*self }.insert_salvaged(connection)
     }
 
     pub fn delete_salvaged(&self, connection: &Connection) -> Result<()> {

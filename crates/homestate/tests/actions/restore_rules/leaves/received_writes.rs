@@ -402,6 +402,38 @@ fn leaf_keeps_its_values_of_a_scope_that_a_restore_has_lost() {
     }
 }
 
+#[test]
+fn leaf_drops_its_copies_of_a_lost_scope_that_returns() {
+    for is_deleted in [false, true] {
+        let mut world = create_unheld_world();
+        let backup = world.log.clone();
+        let sync_leaf = |world: &mut ArchivedWorld| (0..3).for_each(|_| _ = try_sync(world, WATCH));
+        let record = core::scope::ScopeRecord::new(2, "gifts", &[]).unwrap();
+        let id = record.id;
+        world.send_as_operator(Request::Scope(core::scope::Request::Create(record))).unwrap();
+        sync_leaf(&mut world);
+        world.get_store(WATCH).subscribe_scope("gifts").unwrap();
+        sync_leaf(&mut world);
+        world.get_store(WATCH).open_scope(Some("gifts")).unwrap().put("sent", "scarf").unwrap();
+        sync_leaf(&mut world);
+        world.sync(LAPTOP);
+        restore_backup(&mut world, backup);
+        world.send_as_operator(OVERRIDE).unwrap();
+        sync_leaf(&mut world);
+        assert_eq!(world.get_store(WATCH).list_kept_writes().unwrap().len(), 1);
+        run_sessions(&mut world, &[LAPTOP, LAPTOP]);
+        if is_deleted {
+            let request = core::erasure::Request::DeleteScope(id);
+            let erased = core::request::Response::Erasure(core::erasure::Response::Erased);
+            while world.send_as_operator(Request::Erasure(request.clone())).unwrap() != erased {}
+        }
+        sync_leaf(&mut world);
+        assert_eq!(world.get_store(WATCH).list_kept_writes().unwrap(), []);
+        let read_gift = world.get_store(WATCH).open_scope(Some("gifts")).map(|scope| scope.get("sent").unwrap());
+        assert_eq!(read_gift.is_ok_and(|read| !read.item.is_absent()), !is_deleted);
+    }
+}
+
 /// The store's restore has removed the action's entry, so the leaf knows the action only from the lost log.
 #[test]
 fn leaf_returns_a_held_action_that_it_cannot_send_again() {

@@ -408,7 +408,8 @@ fn leaf_drops_its_copies_of_a_lost_scope_that_returns() {
         let mut world = create_unheld_world();
         let backup = world.log.clone();
         let sync_leaf = |world: &mut ArchivedWorld| (0..3).for_each(|_| _ = try_sync(world, WATCH));
-        let record = core::scope::ScopeRecord::new(2, "gifts", &[]).unwrap();
+        world.authority.set_key_seed([7; 32]);
+        let record = core::scope::ScopeRecord::new(2, "gifts", &["kim", "cloud"].map(str::to_owned)).unwrap();
         let id = record.id;
         world.send_as_operator(Request::Scope(core::scope::Request::Create(record))).unwrap();
         sync_leaf(&mut world);

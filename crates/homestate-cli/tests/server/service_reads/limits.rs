@@ -144,7 +144,7 @@ async fn oversized_list_is_refused_before_it_is_parsed_whole() {
 
 #[tokio::test]
 async fn export_loads_a_conflict_one_value_at_a_time() {
-    const VERSION_COUNT: usize = 100;
+    const VERSION_COUNT: usize = 400;
     let mut cluster = Cluster::start_with(|options| options.nodes.truncate(1)).await;
     let (service, location) = (Service::create(&cluster).await, tempfile::tempdir().unwrap());
     let (household, token) = (service.household, service.call("get", json!({ "key": "photo" })).await["token"].clone());
@@ -169,7 +169,8 @@ async fn export_loads_a_conflict_one_value_at_a_time() {
     })
     .await;
     let growth_mib = cluster.read_peak_mib(1).saturating_sub(initial_mib);
-    assert!(growth_mib < 200, "{growth_mib} MiB");
+    // Less than one copy of the values. The buffers of the replay take 100 to 250 MiB at any size.
+    assert!(growth_mib < 380, "{growth_mib} MiB");
     assert_eq!(Vec::from_iter(export.items.iter().map(|item| item.versions.len())), [VERSION_COUNT, 1]);
     assert!(export.items[0].versions.iter().all(|version| version.value_base64.as_ref() == Some(&value)));
 

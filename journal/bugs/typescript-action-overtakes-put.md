@@ -12,4 +12,4 @@
 
 **Test:** `actions and erasures keep their order among the writes of a key`, and `a handler can write a key of its own action`.
 
-**Cost:** Status requests, only while a write waits behind a submission. Equal keys of different scopes are ordered too.
+**Cost:** Status requests, only while a write waits behind a submission.

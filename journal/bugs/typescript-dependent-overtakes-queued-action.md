@@ -8,6 +8,6 @@
 
 **Fix.** It also tracks the unfinished submissions by request id, and a dependent waits until the store has each of its dependencies.
 
-**Siblings.** Groups take the same path. An action that only reads a key is still not ordered after an unawaited put of it.
+**Siblings.** Groups take the same path. An action that only reads a key is still not ordered after an unawaited put of it (`typescript-reading-action-overtakes-write`): a read token is opaque to the client, so the action would have to await every earlier write.
 
 **Test.** "the write queue sends an action after its queued dependency" failed without the fix.

@@ -29,7 +29,6 @@ function listActions(name: string, { action, group }: Writer): (Writer | undefin
   return name === "action/submit" ? [action] : name === "action/submit-group" ? toArray(group?.actions) : [];
 }
 
-/** A report does not name its scope, so equal keys of different scopes count as one. */
 function listKeys(name: string, parameters: Writer): string[] {
   if (name === "put" || name === "delete") return [String(parameters.key)];
   const writers =
@@ -38,18 +37,24 @@ function listKeys(name: string, parameters: Writer): string[] {
   return writes.map((write) => String(write?.key));
 }
 
-/** Returns null for the default scope, and undefined for a report or an import, whose parameters do not name one. */
-function getScope(name: string, parameters: Writer): string | null | undefined {
+/** It is null for the default scope, and undefined for a report or an import, whose parameters do not name one. */
+type Scope = string | null | undefined;
+
+function mayShareScope(first: Scope, second: Scope): boolean {
+  return first === undefined || second === undefined || first === second;
+}
+
+function getScope(name: string, parameters: Writer): Scope {
   if (name === "action/report" || name === "import") return undefined;
   return (listActions(name, parameters)[0] ?? parameters).scope ?? null;
 }
 
 export class WriteQueue {
   readonly #getActionStatus: (requestId: string) => Promise<unknown>;
-  /** Of the last unfinished write of each key. */
-  readonly #lastWrites = new Map<string, SaveWaiter>();
+  /** Of the last unfinished write, by key and scope. */
+  readonly #lastWrites = new Map<string, Map<Scope, SaveWaiter>>();
   /** The unfinished erasures and imports, each with the prefix and the scope of the keys that it may change. */
-  readonly #prefixWrites = new Map<SaveWaiter, { prefix: string; scope: string | null | undefined }>();
+  readonly #prefixWrites = new Map<SaveWaiter, { prefix: string; scope: Scope }>();
   /** Of the last unfinished submission of each request id. */
   readonly #submissions = new Map<string, SaveWaiter>();
 
@@ -71,24 +76,34 @@ export class WriteQueue {
     const started = Promise.all(earlierWrites.map((waitForSave) => waitForSave()));
     const result = queued ? started.then(() => execute(queued)) : execute(parameters);
     const removeWaiter = () => {
-      keys.forEach((key) => this.#lastWrites.get(key) === waitForSave && this.#lastWrites.delete(key));
+      for (const key of keys) {
+        const waitersByScope = this.#lastWrites.get(key);
+        if (waitersByScope?.get(scope) === waitForSave) waitersByScope.delete(scope);
+        if (waitersByScope?.size === 0) this.#lastWrites.delete(key);
+      }
       requestIds.forEach((id) => this.#submissions.get(id) === waitForSave && this.#submissions.delete(id));
       this.#prefixWrites.delete(waitForSave);
     };
     const [ended, requestId] = [result.then(removeWaiter, removeWaiter), actions[0]?.request_id];
     let saved: Promise<unknown> | undefined;
     const waitForSave = () => (saved ??= requestId ? started.then(() => this.#waitForAction(requestId, ended)) : ended);
-    keys.forEach((key) => this.#lastWrites.set(key, waitForSave));
+    keys.forEach((key) => this.#lastWrites.set(key, (this.#lastWrites.get(key) ?? new Map()).set(scope, waitForSave)));
     requestIds.forEach((id) => this.#submissions.set(id, waitForSave));
     if (prefix !== undefined) this.#prefixWrites.set(waitForSave, { prefix, scope });
     return result;
   }
 
-  #findEarlierWrites(keys: string[], prefix: string | undefined, scope: string | null | undefined): SaveWaiter[] {
-    const waiters = keys.flatMap((key) => this.#lastWrites.get(key) ?? []);
-    if (prefix !== undefined) this.#lastWrites.forEach((waiter, key) => key.startsWith(prefix) && waiters.push(waiter));
+  #findEarlierWrites(keys: string[], prefix: string | undefined, scope: Scope): SaveWaiter[] {
+    const waiters: SaveWaiter[] = [];
+    const changedKeys =
+      prefix === undefined ? keys : [...this.#lastWrites.keys()].filter((key) => key.startsWith(prefix));
+    for (const key of changedKeys) {
+      this.#lastWrites
+        .get(key)
+        ?.forEach((waiter, earlierScope) => mayShareScope(scope, earlierScope) && waiters.push(waiter));
+    }
     this.#prefixWrites.forEach((earlier, waiter) => {
-      if (scope !== undefined && earlier.scope !== undefined && scope !== earlier.scope) return;
+      if (!mayShareScope(scope, earlier.scope)) return;
       if (prefix !== undefined || keys.some((key) => key.startsWith(earlier.prefix))) waiters.push(waiter);
     });
     return waiters;

@@ -592,3 +592,21 @@ test("the write queue delays only the writes of an erasure's scope", async (cont
   await Promise.all(calls);
   assert.deepEqual(sent, ["erase", "rule", "present"]);
 });
+
+test("the write queue orders equal keys only within a scope, and a report in every scope", async (context) => {
+  const { client, sent, release } = suspendRequests(context);
+  const report = { outcome: "succeeded" as const, writes: [{ key: "list", value: "bought" }] };
+  const calls = [
+    client.call("erase", { scope: "gifts", prefix: "list", wait: true }),
+    client.call("put", { scope: "gifts", key: "list", value: "book" }),
+    client.call("put", { key: "list", value: "milk" }),
+    client.call("erase", { scope: "health", prefix: "" }),
+  ];
+  await waitUntil(() => sent.length > 0);
+  const sentBeforeRelease = [...sent];
+  const reported = client.call("action/report", { request_id: "buy", report });
+  release();
+  await Promise.all([...calls, reported]);
+  assert.deepEqual(sentBeforeRelease, ["erase", "list", "erase"]);
+  assert.deepEqual(sent.slice(3), ["list", "action/report"]);
+});

@@ -8,7 +8,7 @@
 
 **Fix.** A binding spares them unless it remembers a read of that key.
 
-**Siblings.** Puts, deletes, imports and an action's writes share `compute_caller_basis`. A value without a stored origin is the open bug `binding-overwrites-anonymous-put`.
+**Siblings.** Puts, deletes, imports and an action's writes share `compute_caller_basis`.
 
 **Test.** The second round of `a_binding_overwrites_no_unread_value_of_a_command_or_a_named_caller_of_its_device` failed without the fix.
 

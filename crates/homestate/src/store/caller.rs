@@ -2,6 +2,7 @@
 //!
 //! Otherwise a write that sync delivers between a `get` and a `put` would be overwritten unseen.
 
+mod anonymous_actors;
 pub(crate) mod authorship;
 mod basis;
 pub(super) mod command_reads;
@@ -260,6 +261,7 @@ impl Caller {
 impl StoreTransaction<'_> {
     /// Makes the reads and writes of this transaction those of `caller`, and not of the store's handle.
     pub fn set_caller(&mut self, caller: Arc<Caller>) {
+        self.has_anonymous_caller |= matches!(caller.identity, Identity::Anonymous);
         self.caller = Some(caller);
     }
 
@@ -358,10 +360,12 @@ impl StoreTransaction<'_> {
         self.has_origin(key, version, origins, request_ids)
     }
 
-    /// Reports whether a command, a named caller or a session of this store is known to have caused `version` of `key`.
+    /// Reports whether a command or a daemon's client of this store is known to have caused `version` of `key`.
     fn is_named_write(&mut self, key: &str, version: Version) -> Result<bool> {
         let origins = list_named_origins(self, key)?;
-        Ok(self.is_command_write(version)? || self.has_origin(key, version, origins, Vec::new())?)
+        Ok(self.is_command_write(version)?
+            || self.is_anonymous_actor(version.actor)?
+            || self.has_origin(key, version, origins, Vec::new())?)
     }
 
     /// Reports whether one of `origins`, or of this device's actions `request_ids`, has caused `version` of `key`.

@@ -68,6 +68,8 @@ pub struct StoreTransaction<'a> {
     /// The uncommitted writes of each caller.
     pub(super) caller_writes: Vec<(Arc<Caller>, VersionRange)>,
     pub(super) command_writes: CommandWrites,
+    /// [`Self::set_caller`] has set an anonymous client, unlike [`Self::write_without_caller`].
+    pub(super) has_anonymous_caller: bool,
     pub(super) may_change_revocations: bool,
     /// The actors whose first pending write this transaction has added.
     pub(super) relayed_actors: BTreeMap<ActorId, core::DeviceId>,
@@ -100,6 +102,7 @@ impl<'a> StoreTransaction<'a> {
             caller: None,
             caller_writes: Vec::new(),
             command_writes: CommandWrites::default(),
+            has_anonymous_caller: false,
             may_change_revocations: false,
             relayed_actors: BTreeMap::new(),
             failure: None,
@@ -248,6 +251,7 @@ impl<'a> StoreTransaction<'a> {
         }
         store_relayed_actors(self)?;
         self.store_command_writes()?;
+        self.store_anonymous_actor()?;
         // The end of a catch-up reveals what earlier transactions have staged.
         self.may_change_revocations |= initial_state.staged.is_some() && self.state.head != initial_state.head;
         if self.may_change_revocations {

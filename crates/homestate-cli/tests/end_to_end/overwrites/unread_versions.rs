@@ -409,3 +409,19 @@ fn a_binding_overwrites_no_unread_value_of_a_command_or_a_named_caller_of_its_de
     assert_eq!(keys.map(|key| put_value(&library, key, true)), [true; 4]);
     assert!(keys.iter().all(|key| !library.device.get(key).unwrap().item.is_conflict()));
 }
+
+#[test]
+fn a_binding_overwrites_no_unread_value_of_an_anonymous_client_of_its_device() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    let put_value = |key: &str| {
+        Binding(&Library::open(&fixture, &laptop)).call("put", json!({ "key": key, "value": "edited" })).is_some()
+    };
+    assert!(put_value("own"));
+    for key in ["first", "second"] {
+        let daemon = laptop.start_daemon(&[]);
+        HttpClient::for_daemon(&daemon).post("put", json!({ "key": key, "value": "unread" }));
+    }
+    laptop.call(&["sync"]);
+    assert_eq!(["first", "second", "own"].map(put_value), [false, false, true]);
+}

@@ -30,7 +30,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::overwrites::UploadedOverwrites;
 use super::{
-    marker_origins::Resolutions,
+    marker_origins::{has_origins, take_resolved_markers},
     markers::{Candidate, CopiedVersions, append_with_markers},
     overlay::Overlay,
     reverted_reports::UploadedReports,
@@ -161,7 +161,7 @@ pub(super) fn ingest_batch(
     let (mut supersedes_copy, mut batch_records) = (false, Vec::new());
     // A report has its own markers, and its copies supersede their originals without resolving anything.
     let is_report = rules.fork.is_some() || rules.leaf_versions.is_some();
-    let mut resolutions = (!is_report).then(|| Resolutions::load(overlay)).transpose()?;
+    let mut ignored_versions = FxHashSet::default();
     batch.visit_writes(|entry, value| {
         let (header, transaction_index) = (entry.header, next_transaction_index);
         if header.ends_transaction {
@@ -180,13 +180,12 @@ pub(super) fn ingest_batch(
         }
         // The repair of this reupload retires it.
         if header.find_carried_version().is_some() && rules.positioned_versions.contains(header.version) {
+            ignored_versions.insert(header.version);
             return Ok(());
         }
         let is_removed = rules.removed_devices.contains(&header.device);
         let is_unauthorized = is_removed || writers.is_forbidden(overlay, &header)?;
-        if let Some(resolutions) = resolutions.as_mut().filter(|_| !may_be_copy_version(header.version)) {
-            resolutions.add_write(&header, is_unauthorized);
-        }
+        ignored_versions.extend(is_unauthorized.then_some(header.version));
         supersedes_copy |= header.supersedes.iter().copied().any(may_be_copy_version);
         let predecessors = header.supersedes.iter().filter(|version| !is_unauthorized && skipped.contains(**version));
         overwritten.extend(predecessors.map(|version| (header.key.to_owned(), *version)));
@@ -233,6 +232,7 @@ pub(super) fn ingest_batch(
     let overwrites = has_overwrites.then(|| UploadedOverwrites::read(&batch, rules, &candidates)).transpose()?;
     obsolete_writes.append(&mut find_copies(overlay, &batch)?);
     obsolete_writes.extend(substitute_copies(overlay, &batch, &skipped, &mut candidates)?);
+    let resolving_batch = (!is_report && (!candidates.is_empty() || has_origins(overlay)?)).then(|| batch.clone());
     let batch_with_copy_links = supersedes_copy.then(|| batch.clone());
     if !append_with_markers(overlay, batch, &candidates, copied_versions)? {
         return Ok(None);
@@ -259,7 +259,10 @@ pub(super) fn ingest_batch(
         obsolete_writes.append(&mut find_originals_of_replaced_copies(overlay, &batch, is_authorized)?);
     }
     retire_copies(overlay, skipped, &overwritten)?;
-    obsolete_writes.extend(resolutions.map_or(Ok(Vec::new()), |resolutions| resolutions.take_markers(overlay))?);
+    if let Some(batch) = resolving_batch {
+        let is_resolution = |version| !ignored_versions.contains(&version) && !may_be_copy_version(version);
+        obsolete_writes.extend(take_resolved_markers(overlay, &batch, is_resolution)?);
+    }
     if !obsolete_writes.is_empty() {
         overlay.run_transaction(DeviceId::CLOUD, |overlay| retire_live_versions(overlay, obsolete_writes))?;
     }

@@ -7,8 +7,9 @@ use std::collections::VecDeque;
 
 use homestate_core::{
     Result, Version,
-    batch::WriteHeader,
+    batch::Batch,
     system::{self, SystemKey, SystemValue},
+    view::ItemView,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
@@ -20,7 +21,7 @@ const ORIGINS_KEY: &str = SystemKey::MarkerOrigins.get_key();
 const MAX_MARKER_COUNT: usize = 256;
 
 /// A private item with each marker and its origins, oldest first. The origins of a copy are the values that it stands for,
-/// and that of a delete is the forbidden put.
+/// and those of a delete are the forbidden puts that it flags.
 #[derive(Default, Serialize, Deserialize)]
 struct MarkerOrigins(VecDeque<(Version, Vec<Version>)>);
 
@@ -37,10 +38,10 @@ impl MarkerOrigins {
     }
 }
 
-/// Each pair is a marker and an origin. The markers of `reused` are earlier ones that stand for a further write.
+/// Each pair is a marker with its origins. The markers of `reused` are earlier ones that stand for a further write.
 pub(super) fn record_origins(
     overlay: &mut Overlay<'_>,
-    added: &[(Version, Version)],
+    added: &[(Version, Vec<Version>)],
     reused: &[(Version, Version)],
 ) -> Result<()> {
     if added.is_empty() && reused.is_empty() {
@@ -56,52 +57,40 @@ pub(super) fn record_origins(
         origins.dedup();
     }
     let recent = &added[added.len().saturating_sub(MAX_MARKER_COUNT)..];
-    stored.0.extend(recent.iter().map(|(marker, origin)| (*marker, vec![*origin])));
+    stored.0.extend(recent.iter().cloned());
     stored.0.drain(..stored.0.len().saturating_sub(MAX_MARKER_COUNT));
     stored.store(overlay)
 }
 
-/// What the authorized writes of one batch supersede.
-pub(super) struct Resolutions {
-    /// The recorded markers and origins, or `None` if the batch may add further ones.
-    recorded: Option<FxHashSet<Version>>,
-    /// By superseded version.
-    keys: FxHashMap<Version, String>,
+pub(super) fn has_origins(overlay: &mut Overlay<'_>) -> Result<bool> {
+    Ok(!overlay.get_versions(ORIGINS_KEY)?.is_absent())
 }
 
-impl Resolutions {
-    pub fn load(overlay: &mut Overlay<'_>) -> Result<Self> {
-        let versions = MarkerOrigins::load(overlay)?
-            .0
-            .into_iter()
-            .flat_map(|(marker, origins)| origins.into_iter().chain([marker]));
-        Ok(Self { recorded: Some(versions.collect()), keys: FxHashMap::default() })
+/// Call it after `batch` is appended. Returns the markers whose origins are now all superseded by writes for which
+/// `is_resolution` holds, each with its key.
+pub(super) fn take_resolved_markers(
+    overlay: &mut Overlay<'_>,
+    batch: &Batch,
+    is_resolution: impl Fn(Version) -> bool,
+) -> Result<Vec<(String, Version)>> {
+    let (mut stored, mut markers) = (MarkerOrigins::load(overlay)?, Vec::new());
+    if stored.0.is_empty() {
+        return Ok(markers);
     }
-
-    pub fn add_write(&mut self, header: &WriteHeader<'_>, is_unauthorized: bool) {
-        if is_unauthorized {
-            self.recorded = None;
-            return;
-        }
-        let is_recorded = |version: &&Version| self.recorded.as_ref().is_none_or(|recorded| recorded.contains(version));
-        self.keys.extend(header.supersedes.iter().filter(is_recorded).map(|version| (*version, header.key.to_owned())));
+    let recorded: FxHashSet<_> = stored.0.iter().flat_map(|(marker, origins)| origins.iter().chain([marker])).collect();
+    let mut keys = FxHashMap::default();
+    for header in batch.iter_entries().map(|entry| entry.header).filter(|header| is_resolution(header.version)) {
+        let superseded = header.supersedes.iter().filter(|version| recorded.contains(version));
+        keys.extend(superseded.map(|version| (*version, header.key)));
     }
-
-    /// Call it after the batch is appended. Returns the markers whose origins are now all superseded, each with its key.
-    pub fn take_markers(self, overlay: &mut Overlay<'_>) -> Result<Vec<(String, Version)>> {
-        if self.keys.is_empty() {
-            return Ok(Vec::new());
-        }
-        let (mut stored, mut markers, mut is_changed) = (MarkerOrigins::load(overlay)?, Vec::new(), false);
-        stored.0.retain_mut(|(marker, origins)| {
-            let Some(key) = origins.iter().chain([&*marker]).find_map(|version| self.keys.get(version)) else {
-                return true;
-            };
-            is_changed = true;
-            origins.retain(|origin| !self.keys.contains_key(origin));
-            markers.extend(origins.is_empty().then(|| (key.clone(), *marker)));
-            !origins.is_empty() && !self.keys.contains_key(marker)
-        });
-        if is_changed { stored.store(overlay).map(|()| markers) } else { Ok(markers) }
+    if keys.is_empty() {
+        return Ok(markers);
     }
+    stored.0.retain_mut(|(marker, origins)| {
+        let Some(key) = origins.iter().chain([&*marker]).find_map(|version| keys.get(version)) else { return true };
+        origins.retain(|origin| !keys.contains_key(origin));
+        markers.extend(origins.is_empty().then(|| ((*key).to_owned(), *marker)));
+        !origins.is_empty() && !keys.contains_key(marker)
+    });
+    stored.store(overlay).map(|()| markers)
 }

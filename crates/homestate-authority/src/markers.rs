@@ -41,8 +41,8 @@ struct ConflictSibling<'a> {
     ends_transaction: bool,
     key: &'a str,
     value: Option<Bytes>,
-    /// The write that the marker copies, or else the put that it flags.
-    origin: Version,
+    /// The write that the marker copies, or `None` for a delete.
+    origin: Option<Version>,
 }
 
 /// Appends `batch` with the markers of its `candidates`. Returns `false` if the round has room only for markers.
@@ -74,9 +74,25 @@ pub(super) fn append_with_markers(
     let forbidden = candidates.iter().filter(|candidate| candidate.is_unauthorized && !candidate.is_removed);
     let forbidden_keys: FxHashSet<_> = forbidden.map(|candidate| candidate.key.as_str()).collect();
     let recorded = rule_markers.iter().filter(|(marker, _)| forbidden_keys.contains(marker.key));
-    let origins = Vec::from_iter(recorded.map(|(marker, version)| (*version, marker.origin)));
+    let flagged_puts = group_flagged_puts(candidates);
+    let origins = Vec::from_iter(recorded.filter_map(|(marker, version)| {
+        let origins = marker.origin.map(|origin| vec![origin]).or_else(|| flagged_puts.get(marker.key).cloned())?;
+        Some((*version, origins))
+    }));
     record_origins(overlay, &origins, &reused_markers)?;
     Ok(is_complete)
+}
+
+/// Returns by key the unauthorized puts that no unauthorized candidate supersedes. One delete marker flags all of a key.
+fn group_flagged_puts(candidates: &[Candidate]) -> FxHashMap<&str, Vec<Version>> {
+    let unauthorized = || candidates.iter().filter(|candidate| candidate.is_unauthorized);
+    let superseded: FxHashSet<_> = unauthorized().flat_map(|candidate| &candidate.supersedes).collect();
+    let mut puts = FxHashMap::<_, Vec<_>>::default();
+    for put in unauthorized().filter(|write| write.operation == Operation::Put && !superseded.contains(&write.version))
+    {
+        puts.entry(put.key.as_str()).or_default().push(put.version);
+    }
+    puts
 }
 
 /// See [`RuleMarkers::record_markers`].
@@ -169,7 +185,7 @@ fn copy_logged_values<'a>(
                     ends_transaction: false,
                     key,
                     value: Some(value),
-                    origin: original.version,
+                    origin: Some(original.version),
                 });
             }
             copied_versions.insert(original.version);
@@ -206,9 +222,7 @@ fn select_markers<'a>(
     let unauthorized = candidates.iter().filter(|candidate| candidate.is_unauthorized);
     let unauthorized_versions: FxHashSet<_> = unauthorized.map(|candidate| candidate.version).collect();
     let mut deleted_keys = FxHashSet::default();
-    for Candidate { version: own_version, key, supersedes, operation, is_unauthorized, transaction_index, .. } in
-        candidates
-    {
+    for Candidate { key, supersedes, operation, is_unauthorized, transaction_index, .. } in candidates {
         // Every value that an unauthorized write supersedes stays beside it.
         for version in supersedes.iter().filter(|_| *is_unauthorized) {
             if let Some((value_index, value)) = batch_values.get(version).filter(|_| copied_versions.insert(*version)) {
@@ -219,7 +233,7 @@ fn select_markers<'a>(
                     ends_transaction,
                     key,
                     value: Some(value.clone()),
-                    origin: *version,
+                    origin: Some(*version),
                 });
             }
         }
@@ -236,10 +250,12 @@ fn select_markers<'a>(
         };
         if !supersedes_value {
             if *operation != Operation::Put {
+                // An authorized predecessor of this delete may retire the key's earlier copies.
+                settled_keys.remove(&(key, is_unauthorized));
                 continue;
             }
             // The put may bring back an item whose tombstone was purged.
-            markers.push(ConflictSibling { index: 0, ends_transaction: false, key, value: None, origin: *own_version });
+            markers.push(ConflictSibling { index: 0, ends_transaction: false, key, value: None, origin: None });
             deleted_keys.insert(key);
         }
         settled_keys.insert((key, is_unauthorized));

@@ -308,6 +308,53 @@ fn an_owners_write_that_replaces_a_value_also_replaces_the_clouds_copy_of_it() {
     }
 }
 
+/// Returns a world whose cloud alone has a policy that forbids `WATCH` to write `rule/games`.
+fn create_world_with_unsent_policy(has_old_value: bool) -> World {
+    let mut world = World::create();
+    if has_old_value {
+        put(&world, LAPTOP, "rule/games", "old");
+    }
+    (0..2).for_each(|_| world.sync_all());
+    let policy = serde_json::from_str(r#"{"kinds": {"*": {}}, "writers": {"rule/": {"roles": ["owner"]}}}"#).unwrap();
+    world.send_request(contract::Request::SetPolicy(policy)).unwrap();
+    world
+}
+
+#[test]
+fn a_forbidden_put_is_flagged_after_an_owner_has_deleted_an_earlier_one() {
+    for (has_old_value, has_forbidden_delete) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut world = create_world_with_unsent_policy(has_old_value);
+        let delete = |world: &World, index| {
+            world.get_store(index).get("rule/games").unwrap();
+            world.get_store(index).delete("rule/games").unwrap();
+        };
+        put(&world, WATCH, "rule/games", "first");
+        world.sync_peers(PHONE, WATCH);
+        delete(&world, PHONE);
+        world.sync_peers(PHONE, WATCH);
+        if has_forbidden_delete {
+            delete(&world, WATCH);
+        }
+        put(&world, WATCH, "rule/games", "second");
+        world.sync(WATCH);
+        (0..2).for_each(|_| world.sync_all());
+        let item = world.get_store(LAPTOP).get("rule/games").unwrap().item;
+        assert!(item.is_conflict(), "{has_old_value}, {has_forbidden_delete}: {item:?}");
+    }
+}
+
+#[test]
+fn a_resolution_stays_if_the_owners_overwrite_precedes_the_forbidden_one() {
+    let mut world = create_world_with_unsent_policy(true);
+    put(&world, WATCH, "rule/games", "child");
+    put(&world, PHONE, "rule/games", "owner");
+    world.sync_peers(PHONE, WATCH);
+    put(&world, PHONE, "rule/games", "resolved");
+    world.sync(PHONE);
+    (0..2).for_each(|_| world.sync_all());
+    assert_eq!(read_values(&world, LAPTOP, "rule/games"), ["resolved"]);
+}
+
 #[test]
 fn a_forbidden_put_stays_flagged_when_a_peer_brings_the_erasure_of_what_it_replaced() {
     let mut world = World::create();

@@ -8,7 +8,7 @@
 
 **Fix.** The erasure's record does, if it has an extent. A merge applies a reported record by its extent, so the job need not run again.
 
-**Siblings.** A damaged store's report. A scope's deletion names the scope's id, so its repetition removes no later scope. `member remove` still has only a private
-item: its repetition would remove a member who was invited again between the lost reply and the restore. That was not run.
+**Siblings.** A damaged store's report. A scope's deletion names the scope's id, so its repetition removes no later scope. `member remove` had
+[the same bug](resent-member-removal-runs-twice.md).
 
 **Test.** `request_that_is_repeated_after_a_report_of_its_erasure_removes_no_later_put`.

@@ -8,7 +8,7 @@ use homestate_core::{
     view::ItemView,
 };
 
-use super::members::build_member_removal_key;
+use super::members::has_removed_member;
 
 /// `device` has sent `request`. A repetition of a request that has applied passes, because it changes nothing.
 pub(super) fn check_protected_request(
@@ -39,9 +39,7 @@ pub(super) fn check_protected_request(
         }
         // A removal takes an approver's means to deny an action.
         ProtectedRequest::Membership(_) => "remove a device",
-        ProtectedRequest::Erasure(erasure::Request::RemoveMember { id, .. })
-            if !view.get_item(&build_member_removal_key(*id))?.is_absent() =>
-        {
+        ProtectedRequest::Erasure(erasure::Request::RemoveMember { id, .. }) if has_removed_member(view, *id)? => {
             return Ok(());
         }
         ProtectedRequest::Erasure(erasure::Request::RemoveMember { member, .. }) if is_owner(view, member)? => {

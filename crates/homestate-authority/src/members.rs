@@ -7,10 +7,11 @@ use homestate_core::{
     erasure::Response,
     membership,
     scope::{self, ScopeRecord, StoredScopeKey},
-    system::{self, SystemKey},
+    system::{self, SystemKey, SystemValue},
     view::ItemView,
     wire::{CloseReason, Message},
 };
+use serde::{Deserialize, Serialize};
 
 use super::{
     recovery::discard_uploads,
@@ -18,7 +19,30 @@ use super::{
     session::{Phase, Session},
 };
 
-pub(super) fn build_member_removal_key(request_id: u64) -> String {
+/// Every replica has it, so a report returns it after a restore.
+#[derive(Serialize, Deserialize)]
+struct RemovedDevices(Vec<DeviceId>);
+
+impl SystemValue for RemovedDevices {}
+
+/// Reports whether the request `request_id` has removed its member, in this log or in one that a restore has lost.
+pub(super) fn has_removed_member(view: &mut dyn ItemView, request_id: u64) -> Result<bool> {
+    if !view.get_item(&build_member_removal_key(request_id))?.is_absent() {
+        return Ok(true);
+    }
+    let Some(RemovedDevices(devices)) = system::read_first_value(view, &build_removed_devices_key(request_id))? else {
+        return Ok(false);
+    };
+    // A damaged store may have reported the list without the removals.
+    let removed_devices = membership::list_removed_devices(view)?;
+    Ok(devices.iter().all(|device| removed_devices.contains(device)))
+}
+
+fn build_removed_devices_key(request_id: u64) -> String {
+    format!("{}{request_id:016x}", SystemKey::RemovedDevices.get_prefix())
+}
+
+fn build_member_removal_key(request_id: u64) -> String {
     format!("{}{request_id:016x}", SystemKey::MemberRemoval.get_prefix())
 }
 
@@ -33,10 +57,13 @@ impl Evaluator<'_> {
         if principal.role != Role::Owner {
             return Err(Error::PermissionDenied("only an owner may remove a member".to_owned()));
         }
-        if self.overlay.get_item(&request_key)?.is_absent() {
+        if !has_removed_member(&mut self.overlay, id)? {
             let devices = self.run_step(principal, |context| enrollment::remove_member(context, member))?;
             self.overlay.replace_authority_only_item(&request_key, Some(system::encode_value(&true)?))?;
             self.shrink_audiences(member)?;
+            self.overlay.run_transaction(DeviceId::CLOUD, |overlay| {
+                system::write_value(overlay, &build_removed_devices_key(id), &RemovedDevices(devices.clone()))
+            })?;
             self.record_removals(&devices)?;
         }
         Ok(if self.household.erasure.has_jobs { Response::Running } else { Response::Erased })

@@ -85,6 +85,8 @@ declare_system_keys! {
     Device = "device", Authority, Household, ByValue;
     /// The last token with the lower role of a signed-in member who was an owner.
     Demotion = "demotion", Authority, Household, ByValue;
+    /// The devices of a removed member, by the id of the request.
+    RemovedDevices = "removed-devices", Authority, Household, First;
     /// An invite, by the hash of its secret.
     Invite = "invite", Authority, Household, ByValue;
     /// In a shard's directory: the household that has an external id.

@@ -68,6 +68,26 @@ fn no_store_can_report_that_the_removal_of_a_member_is_complete() {
 }
 
 #[test]
+fn member_removal_that_is_repeated_after_its_report_removes_no_later_device() {
+    let mut world = World::create();
+    let principal = world.get_store(WATCH).get_principal().clone();
+    let (backup, request) =
+        (world.log.clone(), erasure::Request::RemoveMember { id: 1, member: principal.member.clone() });
+    run_erasure(&mut world, request.clone());
+    world.sync(LAPTOP);
+    world.restore_snapshot(backup);
+    [LAPTOP, PHONE].repeat(2).into_iter().for_each(|index| world.sync(index));
+    let removed_devices = membership::list_removed_devices(&mut world.log).unwrap();
+    assert!(removed_devices.contains(&principal.device));
+    let (secret_hash, device, member, role) = ([9; 32], get_device_id(9), principal.member, principal.role);
+    world.change_membership(membership::Request::CreateInvite { secret_hash, member, role, lifetime_ms: 1 });
+    let name = "tablet".to_owned();
+    world.change_membership(membership::Request::Enroll { secret_hash, device, name, key_hash: secret_hash });
+    run_erasure(&mut world, request);
+    assert_eq!(membership::list_removed_devices(&mut world.log).unwrap(), removed_devices);
+}
+
+#[test]
 fn late_put_is_flagged_for_an_erasure_of_the_restored_log_although_it_follows_a_lost_one() {
     let mut world = World::create();
     let backup = world.log.clone();

@@ -9,7 +9,8 @@
 **Fix.** A peer refuses while an unsent delete precedes the receiver's enrollment by both its read position and its time. The position alone would
 refuse after every delete on a device whose log is old, and the time alone for a slow clock.
 
-**Siblings.** A deleter whose clock is ahead is not recognized. A put that its own device has deleted still reaches a device that needs no catch-up.
+**Siblings.** A deleter whose clock is ahead is not recognized, which stays open as `fast-clock-sends-deleted-value`: without the time, its delete
+looks like a later one on a device whose log is old, and no peer knows the offset of that clock. A put that its own device has deleted still reaches a device that needs no catch-up.
 
 **Failed attempt (K9).** Refusing for a delete beyond the first 8 MiB of unsent writes brought back [an earlier bug](hub-refuses-catch-up-after-withheld-value.md): a hub with
 a large backlog served no new device. That stays open, as `known_issue_new_device_gets_a_value_whose_delete_follows_more_than_one_transaction_can_hold`.

@@ -69,6 +69,7 @@ pub struct StoredCredentials {
     /// The SHA-256 hashes of the accepted tokens, or null if the location lacks them.
     pub admin_tokens: Option<Vec<TokenHash>>,
     pub service_tokens: Option<Vec<TokenHash>>,
+    pub provisioning_tokens: Option<Vec<TokenHash>>,
     /// Empty if the location is that of other nodes.
     pub revoked_nodes: BTreeSet<NodeId>,
     /// Release 0.4.0 or earlier has stored them, so that release may have replaced them since.

@@ -106,6 +106,7 @@ impl ClusterState {
         Ok(StoredCredentials {
             admin_tokens: self.get_token_hashes(Api::Admin),
             service_tokens: self.get_token_hashes(Api::Service),
+            provisioning_tokens: self.get_token_hashes(Api::Provisioning),
             trust_root: self.get_trust_root(),
             sealed_directory: self.get_sealed_directory(),
             revoked_nodes: list_revoked_nodes(node, &self.records)?,

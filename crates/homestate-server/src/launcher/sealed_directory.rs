@@ -125,6 +125,42 @@ impl ClusterDirectory {
         Ok(())
     }
 
+    /// Fails if the nodes accept a predecessor of this directory's untracked token of `apis`, and `stored` shows that
+    /// the rotation has finished.
+    pub fn check_finished_rotations(
+        &self,
+        stored: &StoredCredentials,
+        configuration: &ClusterConfiguration,
+        apis: &[Api],
+    ) -> Result<()> {
+        for (api, hashes) in [(Api::Admin, &stored.admin_tokens), (Api::Service, &stored.service_tokens)] {
+            let untracked = self.read_untracked_token(api).filter(|_| apis.contains(&api));
+            let Some((token, hashes)) = untracked.zip(hashes.as_ref()) else { continue };
+            let own_hash = TokenHash::compute(token.as_bytes());
+            let mut predecessors = configuration.get_token_hashes(api).iter().take_while(|hash| **hash != own_hash);
+            ensure!(
+                !hashes.contains(&own_hash) || predecessors.all(|hash| hashes.contains(hash)),
+                "the nodes accept an earlier {name} token, which the location shows as revoked; run `cluster \
+                 rotate-token {name} --finish` first",
+                name = api.get_name()
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns the hash of the provisioning token, unless it is untracked and `stored` has others. `is_current` is as in
+    /// [`Self::check_untracked_credentials`].
+    pub fn read_unrevoked_provisioning_hash(
+        &self,
+        stored: &StoredCredentials,
+        is_current: bool,
+    ) -> Result<Option<TokenHash>> {
+        let is_trusted =
+            self.read_untracked_token(Api::Provisioning).is_none() || is_current && stored.is_from_earlier_release;
+        let is_stored = |hash: &TokenHash| stored.provisioning_tokens.as_ref().is_none_or(|all| all.contains(hash));
+        Ok(self.read_provisioning_hash()?.filter(|hash| is_trusted || is_stored(hash)))
+    }
+
     fn seal_current_files(&self, configuration: &ClusterConfiguration) -> Result<SealedDirectory> {
         self.check_credentials(configuration, false)?;
         for api in [Api::Admin, Api::Service] {

@@ -87,11 +87,15 @@ pub async fn run_restore(args: RestoreArgs) -> Result<Output> {
     if household.is_none() && (drill || !allow_gaps) {
         check_serving_shards(&client, &args, &location).await?;
     }
+    let mut stored = StoredCredentials::default();
     if household.is_none() {
         // A new lineage, as in a drill, replaces the service token.
         let apis = if new_lineage || drill { &[Api::Admin][..] } else { &[Api::Admin, Api::Service] };
-        let stored = read_stored_credentials(&client, &location).await?;
+        stored = read_stored_credentials(&client, &location).await?;
         directory.check_untracked_credentials(&stored, apis, args.reset_credentials)?;
+        if directory.has_untracked_credential() {
+            directory.check_finished_rotations(&stored, &client.get_configuration().await?, apis)?;
+        }
     }
     if !drill {
         directory.prepare_restore(household.is_none(), new_lineage).await?;
@@ -108,7 +112,7 @@ pub async fn run_restore(args: RestoreArgs) -> Result<Output> {
         take_over,
         lineage_id: directory.read_lineage_id(),
         new_lineage: pending.as_ref().map(|pending| pending.lineage.clone()),
-        provisioning_token_hash: directory.read_provisioning_hash()?,
+        provisioning_token_hash: directory.read_unrevoked_provisioning_hash(&stored, args.reset_credentials)?,
         archive_location: args.archive.clone(),
         known_archive: directory.read_archive_record()?,
     };
@@ -122,7 +126,7 @@ pub async fn run_restore(args: RestoreArgs) -> Result<Output> {
     if new_lineage || household.is_none() && !drill && !plan.gaps.is_empty() {
         eprintln!(
             "Without the archive's settings, JWTs are refused until `cluster set-auth`, and so is every provisioning \
-             token but this directory's."
+             token but this directory's, unless the location shows that as replaced."
         );
     }
     record_archive(&directory, plan.archive, args.archive.as_ref().unwrap_or(&plan.location));

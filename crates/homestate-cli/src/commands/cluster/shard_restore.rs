@@ -114,7 +114,7 @@ pub(super) async fn restore_stalled_shards(directory: &ClusterDirectory, args: &
     }
     if let Some(location) = location.as_ref().filter(|_| is_metadata_recreated && directory.has_untracked_credential())
     {
-        let stored = match stored {
+        let stored = match stored.clone() {
             Some(stored) => stored,
             None => read_stored_credentials(client, location).await.context(
                 "cannot read the location's credentials; if the archive has moved, name it with --location, and if it \
@@ -123,6 +123,10 @@ pub(super) async fn restore_stalled_shards(directory: &ClusterDirectory, args: &
         };
         let apis = if args.new_lineage { &[Api::Admin][..] } else { &[Api::Admin, Api::Service] };
         directory.check_untracked_credentials(&stored, apis, args.reset_credentials)?;
+        // A reset revokes every token but this directory's.
+        if !args.reset_credentials {
+            directory.check_finished_rotations(&stored, &client.get_configuration().await?, apis)?;
+        }
     }
     directory.repeat_revocations(client, &archived_revocations).await?;
     let data_shards = Vec::from_iter(stalled_shards.iter().copied().filter(|shard| *shard != METADATA_SHARD));
@@ -152,7 +156,8 @@ pub(super) async fn restore_stalled_shards(directory: &ClusterDirectory, args: &
         backup: args.backup,
         allow_gaps: args.allow_gaps,
         replica_only,
-        provisioning_token_hash: directory.read_provisioning_hash()?,
+        provisioning_token_hash: directory
+            .read_unrevoked_provisioning_hash(&stored.unwrap_or_default(), args.reset_credentials)?,
         lineage_id: directory.read_lineage_id(),
         known_archive,
     };

@@ -54,6 +54,41 @@ async fn restored_cluster_overrides_outdated_node_files_and_archives_its_tokens(
     expect_refusal(&restore, successor.get_path(), "may be revoked").await;
 }
 
+async fn set_tokens(cluster: &Cluster, api: &str, tokens: &[&str]) {
+    let hashes = Vec::from_iter(tokens.iter().map(|token| TokenHash::compute(token.as_bytes())));
+    let path = format!("/v1/admin/cluster/tokens/{api}");
+    cluster.admin.call::<Value>(Method::PUT, &path, &json!({ "hashes": hashes })).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restore_refuses_the_earlier_token_of_an_untracked_rotation_that_has_finished() {
+    let (cluster, location) = (start_single_shard().await, Location::create());
+    let (revoked_token, current_token) = ("B".repeat(43), "A".repeat(43));
+    set_tokens(&cluster, "service", &[&current_token]).await;
+    fs::write(cluster.get_path().join("service.token"), &current_token).unwrap();
+    location.back_up(&cluster).await;
+    let successor = cluster.start_successor().await;
+    set_tokens(&successor, "service", &[&revoked_token, &current_token]).await;
+    let restore = format!("cluster restore --take-over {}", location.option);
+    expect_refusal(&restore, successor.get_path(), "an earlier service token").await;
+    expect_success("cluster rotate-token service --finish", successor.get_path()).await;
+    expect_success(&restore, successor.get_path()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn new_lineage_drops_an_untracked_provisioning_token_if_the_location_has_another() {
+    let (cluster, location) = (start_single_shard().await, Location::create());
+    let [revoked_token, current_token] = ["A", "B"].map(|letter| letter.repeat(43));
+    set_tokens(&cluster, "provisioning", &[&current_token]).await;
+    location.back_up(&cluster).await;
+    for (token, expected_count) in [(revoked_token, 0), (current_token, 1)] {
+        let (successor, next) = (cluster.start_successor().await, Location::create());
+        fs::write(successor.get_path().join("provisioning.token"), token).unwrap();
+        run_at(&successor, &format!("restore --new-lineage --archive {}", next.path.display()), &location).await;
+        assert_eq!(successor.admin.get_configuration().await.unwrap().provisioning_tokens.len(), expected_count);
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn new_lineage_and_drill_refuse_a_replaced_admin_token_or_device_issuer() {
     let (cluster, [location, next]) = (start_single_shard().await, [(); 2].map(|()| Location::create()));

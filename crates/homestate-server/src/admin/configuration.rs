@@ -71,7 +71,9 @@ impl ClusterConfiguration {
     }
 
     pub fn get_highest_node_id(&self) -> NodeId {
-        self.nodes.iter().map(|node| node.id).chain(self.revoked_nodes.iter().copied()).max().unwrap_or(0)
+        // A restored cluster has the generations of reissued nodes that are no longer members.
+        let other_ids = self.revoked_nodes.iter().chain(self.node_generations.keys()).copied();
+        self.nodes.iter().map(|node| node.id).chain(other_ids).max().unwrap_or(0)
     }
 }
 

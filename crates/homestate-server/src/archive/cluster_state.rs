@@ -161,8 +161,9 @@ pub(crate) async fn encode_cluster_state(node: &Node) -> NodeResult<(u64, Bytes)
     }
     if let Some(trust_root) = find_trust_root(&map) {
         records.remove(&format_retired_key(&compute_fingerprint(&trust_root)));
-        records.insert(TRUST_ROOT_RECORD.to_owned(), system::encode_value(&TrustRootRecord(trust_root))?.into());
     }
+    let trust_root = find_trust_root(&map).unwrap_or_else(|| node.trust.get_device_trust().issuer.trust_root().clone());
+    records.insert(TRUST_ROOT_RECORD.to_owned(), system::encode_value(&TrustRootRecord(trust_root))?.into());
     records
         .extend(DESCRIPTIVE_RECORDS.iter().filter_map(|key| Some((key.to_string(), map.records.get(*key)?.clone()))));
     for api in [Api::Admin, Api::Service] {
@@ -277,8 +278,28 @@ pub(crate) async fn inherit_settings(
     }
     if let SettingsSource::Unconfirmed(provisioning_hash) = source {
         revoke_unconfirmed_credentials(node, provisioning_hash).await?;
+        retire_replaced_credentials(node, records).await?;
     }
     record_recovery(node, archive_id).await
+}
+
+/// Retires each credential in a backup's `records` in whose place this node accepts another. The backup may precede the
+/// replacement, whose record was lost with the archive.
+async fn retire_replaced_credentials(node: &Node, records: &Records) -> NodeResult<()> {
+    let own_fingerprint = node.trust.get_device_trust().compute_fingerprint();
+    let fingerprint = decode_record(records, TRUST_ROOT_RECORD).map(|TrustRootRecord(root)| compute_fingerprint(&root));
+    let mut ids = Vec::from_iter(fingerprint.filter(|fingerprint| *fingerprint != own_fingerprint));
+    for api in [Api::Admin, Api::Service, Api::Provisioning] {
+        let accepted = node.trust.list_token_hashes(api);
+        let stored = decode_record(records, api.get_token_file()).map_or(Vec::new(), |TokensRecord(hashes)| hashes);
+        let replaced = stored.iter().filter(|hash| !accepted.is_empty() && !accepted.contains(hash));
+        ids.extend(replaced.map(|hash| hash.as_str().to_owned()));
+    }
+    if ids.is_empty() {
+        return Ok(());
+    }
+    let changes = ids.iter().map(|id| (format_retired_key(id), Some(Vec::new()))).collect();
+    node.settings.change_cluster(ClusterChange::SetRecords(changes)).await
 }
 
 /// Merges the state at `repository`, which is that of `archive` or else passive. Reports whether there was one.

@@ -89,6 +89,59 @@ async fn new_lineage_drops_an_untracked_provisioning_token_if_the_location_has_a
     }
 }
 
+async fn check_retirement_by_new_lineage(commands: &[&str], cause: &str) {
+    let (cluster, [first, second]) = (start_single_shard().await, [(); 2].map(|()| Location::create()));
+    first.back_up(&cluster).await;
+    let (outdated_directory, earlier_copy) = (copy_operator_files(&cluster), TempDir::new().unwrap());
+    copy_directory(&first.path, earlier_copy.path());
+    for command in commands {
+        expect_success(command, cluster.get_path()).await;
+    }
+    let (successor, source) = (cluster.start_successor().await, earlier_copy.path().display());
+    let restore = format!("cluster restore --location {source} --new-lineage --archive {}", second.path.display());
+    expect_success(&restore, successor.get_path()).await;
+    second.back_up(&successor).await;
+    let outdated = start_successor(&outdated_directory).await;
+    expect_refusal(&format!("cluster restore --drill {}", second.option), outdated.get_path(), cause).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn new_lineage_retires_the_admin_token_of_a_backup_that_precedes_its_rotation() {
+    let commands = ["cluster rotate-token admin", "cluster rotate-token admin --finish"];
+    check_retirement_by_new_lineage(&commands, "a revoked admin token").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn new_lineage_retires_the_issuer_of_a_backup_that_precedes_its_replacement() {
+    check_retirement_by_new_lineage(&["cluster replace-device-issuer"], "a replaced device issuer").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn node_that_is_added_after_a_restore_gets_no_id_of_a_reissued_node() {
+    let (mut cluster, location) = (start_single_shard().await, Location::create());
+    location.back_up(&cluster).await;
+    let outdated_directory = copy_operator_files(&cluster);
+    expect_success("cluster add-node", cluster.get_path()).await;
+    expect_success("cluster reissue-node --node 4", cluster.get_path()).await;
+    let mut node = tokio::process::Command::new(crate::fixture::PROGRAM);
+    node.args(["server", "--config"]).arg(cluster.get_path().join("nodes/4/node.toml"));
+    let mut node = node.stderr(std::process::Stdio::null()).kill_on_drop(true).spawn().unwrap();
+    wait_until("the map has the generation", async || {
+        cluster.admin.get_configuration().await.is_ok_and(|configuration| !configuration.node_generations.is_empty())
+    })
+    .await;
+    cluster.processes.wait_until_healthy().await.unwrap();
+    location.back_up(&cluster).await;
+    node.kill().await.unwrap();
+    erase_cluster(&mut cluster).await;
+    fs::copy(outdated_directory.path().join("cluster.toml"), cluster.get_path().join("cluster.toml")).unwrap();
+    fs::remove_dir_all(cluster.get_path().join("nodes/4")).unwrap();
+    run_at(&cluster, "restore", &location).await;
+    expect_success("cluster add-node", cluster.get_path()).await;
+    let nodes = cluster.admin.get_configuration().await.unwrap().nodes;
+    assert_eq!(Vec::from_iter(nodes.iter().map(|node| node.id)), [1, 2, 3, 5]);
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn new_lineage_and_drill_refuse_a_replaced_admin_token_or_device_issuer() {
     let (cluster, [location, next]) = (start_single_shard().await, [(); 2].map(|()| Location::create()));

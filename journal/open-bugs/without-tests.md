@@ -6,6 +6,11 @@ says "seen". The README's known issues have those with a test.
 | Rank | Area | Bug |
 |---|---|---|
 | 1 | Writes | A command's blind `put` overwrites a version that arrived between its read under 0.4.0 and the upgrade ([no record has that read](../bugs/upgrade-forgets-command-read.md)) |
+| 1 | Writes | A binding can overwrite the unread write of an anonymous client's gated action |
+| 1 | Restore | A shard restore retires no credentials, and with `--reset-credentials` it sets a provisioning token of 0.4.0 unchecked. No restore retires a credential that was both created and replaced after its backup |
+| 2 | Clients | A demotion goes unseen if the cloud sees the member's token before the owner's |
+| 2 | Actions | A late report of a device that was once restored sets `unverifiable` on unrelated commits |
+| 2 | Recovery | A damaged store's report may have a member's removal only in part. The resent request then succeeds without the rest |
 | 2 | Recovery | Seen: in seed 145 with `--all-features`, a put that is concurrent with an erasure is not flagged. It has a gap and a leaf's erasure, as a known issue does, and is not traced |
 | 2 | Recovery | After a gap, a leaf with a damaged index returns an overwritten value as a conflict (K2), and its summarized commits return without their outcomes and idempotency keys (K6) |
 | 2 | Recovery | Not run: K7, K10, K25, K76, K128 and K150 ([entries](../bugs/k07-k150-erasure-and-repair-entries.md)) |
@@ -40,3 +45,4 @@ says "seen". The README's known issues have those with a test.
 - Seen: `writes_on_success` that 0.4.0 left pending conflict with later ones, and so does an anonymous submitter's report with its own.
 - `set_sync_to_disk` sets the format version without `complete_upgrade`. `probe_versioning` takes any read error for a bucket without versions.
 - MCP has no tool for a report, so a dependent of its action without an executor may wait until its expiry.
+- With an outdated directory, `add-node` can reuse the id of a lost node. A node's restart after a failed sync needs `--config` and `--settings` to be files.

@@ -6,7 +6,6 @@ says "seen". The README's known issues have those with a test.
 | Rank | Area | Bug |
 |---|---|---|
 | 1 | Writes | A command's blind `put` overwrites a version that arrived between its read under 0.4.0 and the upgrade ([no record has that read](../bugs/upgrade-forgets-command-read.md)) |
-| 1 | Writes | A binding can overwrite the unread write of an anonymous client's gated action |
 | 1 | Restore | A shard restore retires no credentials, and with `--reset-credentials` it sets a provisioning token of 0.4.0 unchecked. No restore retires a credential that was both created and replaced after its backup |
 | 2 | Clients | A demotion goes unseen if the cloud sees the member's token before the owner's |
 | 2 | Actions | A late report of a device that was once restored sets `unverifiable` on unrelated commits |

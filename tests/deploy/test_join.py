@@ -74,6 +74,8 @@ def test_added_node_is_ready_once_it_has_its_replicas(deployment: Deployment) ->
     deployment.wait_until_ready(4)
     assert deployment.run_command("cluster", "status")["nodes"][3]["replica_count"] == 3
     deployment.run_command("cluster", "remove-node", "--node", 3)
+    # The command waits for the remaining nodes, and not for the removed one.
+    wait_until(lambda: deployment.probe_node(3, "/readyz") == 503)
     assert [deployment.probe_node(3, path) for path in ["/livez", "/readyz"]] == [200, 503]
     assert "no node 3" in deployment.run_command("cluster", "show-join-secret", "--node", 3, exit_code=1)["error"]
 

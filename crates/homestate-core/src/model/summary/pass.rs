@@ -166,8 +166,11 @@ fn summarize_receipt(_view: &mut dyn ItemView, item: &Item) -> Result<Option<Vec
 }
 
 /// Leaves the receipts of a report and of `writes_on_success`, which their action may still change. Only their hashes are
-/// shortened already.
+/// shortened already. It also leaves those of a leaf, which returns no summarized receipt after a restore.
 fn summarize_write_receipt(view: &mut dyn ItemView, item: &Item) -> Result<Option<Vec<Entry>>> {
+    if read_leaves(view)?.0.iter().any(|leaf| is_read_by_leaf(item, *leaf)) {
+        return Ok(None);
+    }
     for value in item.iter_values() {
         let Receipt { content_hash, versions, .. } = system::decode_value(value)?;
         if versions.is_empty() || shorten_hash(content_hash) == content_hash {

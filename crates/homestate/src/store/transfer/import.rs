@@ -79,7 +79,7 @@ impl ScopedStore<'_> {
         let target_name = self.scope.get_id().map(|id| self.find_scope_name(id)).transpose()?;
         self.store.write(|transaction| {
             transaction.begin_item_access()?;
-            transaction.caller = caller;
+            caller.into_iter().for_each(|caller| transaction.set_caller(caller));
             let mut source_name = None;
             let (mut records, mut progress) = (RecordReader::new(input, MAX_LINE_BYTES), Progress::default());
             let mut current: Option<ItemImport> = None;

@@ -14,6 +14,18 @@
 Every median is inside the range of 0.4.0, or within 0.3% of it. These runs have no escrow effect, command, erasure or
 archive. The files in `bugs/` and `write-basis.md` have the costs on those paths.
 
+## The later fixes
+
+The same benchmarks without the CRDT peers, on an EPYC VM. **d3110339 is slower in every pair.** That is not traced, and the fixes were not timed one by one.
+
+| | 0.4.0 | d3110339 | Median |
+|---|---|---|---|
+| Server CPU per reconnect, ms | 5.40, 5.39, 5.67 | 5.57, 5.91, 5.99 | +9% |
+| Gate commits per server CPU second | 4,112, 3,712, 3,698 | 3,547, 3,459, 3,534 | −5% |
+| Gate commits per second | 9,269, 9,164, 9,109 | 9,037, 8,943, 9,031 | −1.5% |
+| Gate p99, ms | 10.10, 10.11, 10.57 | 10.72, 11.17, 10.95 | +8% |
+| Device CPU per gate commit, ms | 1.42, 1.48, 1.49 | 1.55, 1.57, 1.53 | +5% |
+
 ## The CPU targets
 
 **3 ms for a reconnect and 8,000 commits per CPU second are both missed, and neither figure has moved.** The same command, without the CRDT peers in the build:
